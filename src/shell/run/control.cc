@@ -172,14 +172,19 @@ void abandon_command(Process& process, int status, bool to_prompt) {
   drop_command(process);
 }
 
+bool has_unheard_loss(const State& state) { return state.jobs != nullptr && state.jobs->has_unheard_loss(); }
+
+void report_unheard_loss(Process& process) {
+  if (has_unheard_loss(process.state) && !Kernel::is_interrupted(process.self))
+    process.self.add_notice({std::string(need_lost_unheard)});
+}
+
 Flow resume_frame(Process& process) {
   State& state = process.state;
   if (state.frames.empty()) {
     if (start_exit_trap(process)) return Flow::again;
     if (process.services.streams.holds_up_exit(process.self)) return Flow::blocked;
-    if (state.status == 0 && state.jobs != nullptr && state.jobs->has_unheard_loss() &&
-        !Kernel::is_interrupted(process.self))
-      process.self.add_notice({std::string(need_lost_unheard)});
+    if (state.status == 0) report_unheard_loss(process);
     process.self.exit(Status::exited(state.status));
     process.has_ended = true;
     return Flow::blocked;

@@ -43,4 +43,8 @@ void abandon_command(Process& process, int status, bool to_prompt = false);
 // The code has ended, so the top frame goes on. With none left, runs the EXIT trap and then exits.
 Flow resume_frame(Process& process);
 
+// Of a need that the shell has collected, and its script has not waited for.
+bool has_unheard_loss(const State& state);
+void report_unheard_loss(Process& process);  // Once the script can no longer wait.
+
 }  // namespace vproc::shell

@@ -319,6 +319,7 @@ Flow exec_program(Process& process, std::size_t first, std::string_view path) {
   } else {
     process.services.room.close_way_back(process.self);
   }
+  report_unheard_loss(process);
   process.self.exec(std::move(replacement));
   process.has_ended = true;
   return Flow::blocked;
