@@ -40,6 +40,15 @@ We first blamed the slow waking of idle virtual processors. Loops that kept them
 `nfs-like` waits 100 ms before it refuses a lock, since FUSE reports late that a file with a `flock` was closed. SQLite asks for its write lock while it holds a read lock, and gives that up when it is refused.
 So each of the 120 commits waited for a rival that real NFS would have refused at once. With the option `prompt_locks`, the job takes 5 to 8 s. Its limit and its work are as before.
 
+## Margins
+
+We ran 1,000 cases at twice the usual load, and recorded how much of its limit each wait used. Apart from those that wait on purpose, none that passed used over 55%. Two failed.
+
+| Case | Cause | Change |
+|---|---|---|
+| `twenty-thousand-queued-frames-may-each-have-a-log` | The agents read the list of mounts for each log. Their threads stood in `m_start`, at a lock that every mount on the machine takes, in whatever namespace. 0.3.0 failed alike | It runs alone |
+| `node-that-was-idle-still-knows-which-textures-it-has-read` | Probably a newborn agent, which for a moment has the spawner's name: 3 listings of 480 had one | It takes the oldest |
+
 ## Other chance failures
 
 All were on cores that other work had overloaded.
