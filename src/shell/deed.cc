@@ -295,6 +295,8 @@ bool DeedChecks::look_at_remains(const Subject& need, NodeId witness) {
       remains_.digest = finding.provenance->left;
   };
   if (remains_.stage == Remains::Stage::unseen) {
+    // If the failed node kept the farm's list, the next one may lack the mount for a moment.
+    remains_.has_had_witness |= witness != no_node && living_witness(need, witness) != no_node;
     const auto finding = find(need, [&] { return Io::stamp(look()); });
     if (!finding) return false;
     remains_.digest = no_stamps;
@@ -313,8 +315,9 @@ bool DeedChecks::look_at_remains(const Subject& need, NodeId witness) {
   if (remains_.stage == Remains::Stage::missed_here) {
     const NodeId node = living_witness(need, witness);
     const Roster* roster = need.services.options.roster;
-    const bool is_down = node != no_node && roster != nullptr && !roster->is_up(node);
-    if (is_down && need.services.timers.now() < remains_.missed_at + patience_for_witness) {
+    const bool is_awaited =
+        node == no_node ? remains_.has_had_witness : roster != nullptr && !roster->is_up(node);
+    if (is_awaited && need.services.timers.now() < remains_.missed_at + patience_for_witness) {
       need.services.room.wake_soon(need.self);
       return false;
     }

@@ -64,6 +64,7 @@ class DeedChecks {
     std::string digest;
     Instant missed_at{};
     NodeId witness = no_node;
+    bool has_had_witness = false;
   };
 
   template <class Make>
