@@ -10,7 +10,7 @@ An evicted or lost frame began afresh if its script's machine lacked the mount o
 
 **Cost.** Two new messages. After an attempt on another node, the outputs are walked once more, and there is a round trip if one is missing.
 
-**A chance failure.** The case of the lost frame failed once in about 35 loaded runs, and that could not be repeated. By reading, the failed node had kept the farm's list of mounts, and its successor's first list did not yet have the other holder. The `need` now waits up to 2 s for a holder if it has known one.
+**A chance failure.** The case of the lost frame failed in 2 of 120 loaded runs. A traced build showed that the farm's list of mounts named no holder at all. We take it that the failed node had kept that list, and had died before it listed a mount that was under a second old. The `need` now waits up to 2 s for the new keeper's list. Our first guess was that only a known holder had dropped out of the list. It waits for that too, but that alone did not end the failures.
 
 **Not mended.** A parked attempt is still stamped beside its `need`, because that is where it is asked whether it may go on. If it cannot go on, it loses its checkpoint too. So does a frame whose node has failed, if only a link leads to the missing mount. Both are known by reading.
 

@@ -27,6 +27,7 @@ class FarmsMounts {
   void note_own(std::vector<mounts::Mount> all, std::set<std::string> shared);
   // Each with a node that has it. They are only grounds for asking, since this machine may be the server.
   const std::map<std::string, NodeId>& lacked() const { return lacked_; }
+  bool awaits_new_keepers_list() const { return heard_ != Incarnation{} && heard_ != told_; }
   // The mount that holds the path, if every machine that takes work has it. Otherwise empty.
   std::string_view common_mount_of(std::string_view path) const;
   const std::set<std::string>& common() const { return common_; }  // All such.

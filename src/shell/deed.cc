@@ -315,8 +315,10 @@ bool DeedChecks::look_at_remains(const Subject& need, NodeId witness) {
   if (remains_.stage == Remains::Stage::missed_here) {
     const NodeId node = living_witness(need, witness);
     const Roster* roster = need.services.options.roster;
-    const bool is_awaited =
-        node == no_node ? remains_.has_had_witness : roster != nullptr && !roster->is_up(node);
+    likeness::Likeness* likeness = need.services.options.likeness;
+    const bool may_be_named = remains_.has_had_witness ||
+                              (likeness != nullptr && likeness->farms_mounts().awaits_new_keepers_list());
+    const bool is_awaited = node == no_node ? may_be_named : roster != nullptr && !roster->is_up(node);
     if (is_awaited && need.services.timers.now() < remains_.missed_at + patience_for_witness) {
       need.services.room.wake_soon(need.self);
       return false;
