@@ -39,7 +39,34 @@ All were on cores that other work had overloaded.
 |---|---|---|
 | `e2e_cluster` | Its glob followed every process's directory, and one was on a dead FUSE mount | It reads the links only |
 | `make-does-not-give-0-when-its-shell-function-is-lost`, 3 of 257 | The move in its set-up was refused, probably between a fork and an exec | The set-up tries again |
-| `e2e_vsh`: a lone `vsh` went on after SIGKILL | By reading, it looks for that only before each turn, and a turn can lose its processor between two commands | Open |
-| `faults_on_rig`: three idle spawners were left | Their machines no longer had the imitated NFS mount. We did not find why | Open |
-| `build-survives-a-drain`: a machine had "another `/usr/bin/cc`" | Not found | Open |
-| `program-that-maps-its-scene-allocates-as-fast-as-before` | It needed over its 10 s | None |
+| `e2e_vsh`: a lone `vsh` went on after SIGKILL. Also `lone-shell-goes-on-after-sigcont-and-ends-at-sigkill` | It looked for that only before each turn | [chance-4600](bugs/chance-4600.md) |
+| `build-survives-a-drain`: a machine had "another `/usr/bin/cc`" | The drained node was the job's model | [chance-4601](bugs/chance-4601.md) |
+| `frames-may-map-work-files-of-one-name-on-their-own-disks`, 6 of 20 | It passed only if `rm` came before a timer | [chance-4602](bugs/chance-4602.md) |
+| `wrappers-of-queued-needs-outlive-a-machine`: 17 of 18 frames | [See below](#wrappers-that-had-not-come-back) | It waits for the wrappers |
+| `program-that-maps-its-scene-allocates-as-fast-as-before`, and `...-after-a-realloc` | [See below](#idle-cores-are-slow-to-wake) | They run on one core |
+| `far-pipes-give-what-the-kernels-do` | It had made 17 of its 28 trials, all rightly, when its 90 s ended. On a busy machine it takes 31 s, half of that in two trials of 9,500 short writes. It passed 16 of 16 with eight copies and eight busy loops on four cores | None |
+| `faults_on_rig`: three idle spawners were left | Their machines no longer had the imitated NFS mount. A crash of `nfs-like` would leave its mount, so it had a signal or a failed read, or its folder was removed. Four more runs did not show it | Open. `nfs-like` now says why it unmounts |
+
+`finished-job-counts-every-need-though-its-origin-dies-with-all-coordinators` needs a write to etcd within 200 ms, and has not failed. Its etcd is on a tmpfs. It passed 48 of 48 with eight copies and 12 or 16 busy loops on four cores.
+
+## Wrappers that had not come back
+
+The case gave the wrappers 2 s to return to their script, and then unplugged a machine. With six copies and 16 busy loops on four cores, they needed over 1.5 s in 4 runs of 30, and 2.7 s at most.
+With no pause at all, 3 runs of 6 lost frames.
+
+That is no wrong answer. A wrapper died with its node, and its parent was told. The script ends in a `wait` with no operand, which gives 0 on Linux too. `vp run` reported the loss, and `vp jobs` gave `exact` as false.
+[Queued work](queued-work.md#the-shell-around-a-need) describes that interval. The case now waits until `vp ps` shows all the wrappers at home, and fails if that takes 20 s.
+
+## Idle cores are slow to wake
+
+The two programs make about 146,000 calls of `mprotect`, and each stops for the agent. We had guessed that they lacked processor time. They were slowest when their cores were idle, on a virtual machine whose other cores were busy.
+
+| The first case's job, with a limit of 10 s | Time |
+|---|--:|
+| Four idle cores | 14.6 and 15.7 s |
+| The same cores, with a busy loop on each | 3.8 s |
+| One core, 10 runs | 2.2 to 3.3 s |
+
+So the time goes into waking the other side's core. Both cases now keep to one core, with the same work and limits. With `protect` reading the mappings at each call again, both still fail.
+
+A user on such a machine does meet the slower figure. A filter that traps only the addresses of the shared mappings would end that, and was not built.
