@@ -42,6 +42,7 @@ All were on cores that other work had overloaded.
 | `e2e_vsh`: a lone `vsh` went on after SIGKILL. Also `lone-shell-goes-on-after-sigcont-and-ends-at-sigkill` | It looked for that only before each turn | [chance-4600](bugs/chance-4600.md) |
 | `build-survives-a-drain`: a machine had "another `/usr/bin/cc`" | The drained node was the job's model | [chance-4601](bugs/chance-4601.md) |
 | `frames-may-map-work-files-of-one-name-on-their-own-disks`, 6 of 20 | It passed only if `rm` came before a timer | [chance-4602](bugs/chance-4602.md) |
+| `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`, 1 of 18 | It passed only if one look at the pipe fell between two exits | [chance-4603](bugs/chance-4603.md) |
 | `wrappers-of-queued-needs-outlive-a-machine`: 17 of 18 frames | [See below](#wrappers-that-had-not-come-back) | It waits for the wrappers |
 | `program-that-maps-its-scene-allocates-as-fast-as-before`, and `...-after-a-realloc` | [See below](#idle-cores-are-slow-to-wake) | They run on one core |
 | `far-pipes-give-what-the-kernels-do` | It had made 17 of its 28 trials, all rightly, when its 90 s ended. On a busy machine it takes 31 s, half of that in two trials of 9,500 short writes. It passed 16 of 16 with eight copies and eight busy loops on four cores | None |

@@ -153,7 +153,11 @@ std::vector<std::shared_ptr<Home>> Exposure::on_end_of_program(JobId job, Pid pr
   for (const auto& [id, owner] : real_writers_) {
     if (owner != job) continue;
     std::shared_ptr<Home> pipe = find_(id);
-    if (is_worth_a_look(*pipe) || !expose(*pipe)) awaited.push_back(std::move(pipe));
+    const std::uint64_t times = pipe->exposure.times;
+    if (is_worth_a_look(*pipe) || !expose(*pipe)) awaited.push_back(pipe);
+    // An end spoils a look that is under way, but does not put off the next: it is no use of the pipe.
+    if (const auto due = reviewed_.find(id); due != reviewed_.end() && due->second == times)
+      due->second = pipe->exposure.times;
   }
   return awaited;
 }
