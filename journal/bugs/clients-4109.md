@@ -1,0 +1,9 @@
+# clients-4109: a need that never read its stdin is not tried again
+
+Found by an independent test of the clients. **Open.**
+
+In bash, `while read f; do need --retry 2 --on fail render $f & done <frames` tries no failed frame again, though none has read the list.
+
+**Cause.** The loop has moved the offset that the attempt shares. `bytes_to_undo` then refuses a stdin of which the attempt has used nothing, unless the attempt was lost with its node.
+
+**Test.** `failed-need-that-never-read-its-loops-list-is-tried-again`.
