@@ -2,8 +2,8 @@
 
 Found by an independent test of the clients. **Open.**
 
-In bash, `while read f; do need --retry 2 --on fail render $f & done <frames` tries no failed frame again, though none has read the list.
+In bash, `while read f; do need --retry 2 --on fail render $f & done <frames` tries no failed frame again, and lets none be requeued, though none has read the list.
 
-**Cause.** The loop has moved the offset that the attempt shares. `bytes_to_undo` then refuses a stdin of which the attempt has used nothing, unless the attempt was lost with its node.
+**Cause.** The loop has moved the offset that the attempt shares. `bytes_to_undo` then refuses a stdin of which the attempt has used nothing, unless the attempt was lost with its node. By reading, eviction and parking ask the same question.
 
-**Test.** `failed-need-that-never-read-its-loops-list-is-tried-again`.
+**Test.** `failed-need-that-never-read-its-loops-list-is-tried-again`, `need-that-never-read-its-loops-list-can-be-requeued`.
