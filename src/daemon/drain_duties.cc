@@ -17,14 +17,17 @@ struct StreamDuty {
   Streams& streams;
   std::vector<std::string> homes;
   Instant changed, asked;
+  bool had_residents = false;
 
   DrainProgress step() {
     const Instant now = node.timers().now();
     streams.evacuate([this] { return node.balance().placer().next_peer(); });
     const std::vector<std::string> before = std::exchange(homes, streams.homes_here());
     // Other streams can have the same names, so only time in which they were watched counts against them.
-    // A process that is stuck here may make new ones for ever.
-    const bool has_changed = homes != before && node.kernel().resident_count() == 0;
+    // A process that is stuck here may make new ones for ever. When the last has gone, all begin afresh.
+    const bool has_residents = node.kernel().resident_count() != 0;
+    const bool has_changed =
+        (std::exchange(had_residents, has_residents) || homes != before) && !has_residents;
     if (now - std::exchange(asked, now) > longest_gap || has_changed) changed = now;
     if (homes.empty() || now - changed > stream_patience) return {.stuck = homes};
     return {.waiting_for = fmt::format("{} streams to move", homes.size())};
