@@ -1,0 +1,9 @@
+# operator-4902: a drain waits for a whole shot whose frames are subshells with local caches
+
+`vp drain --wait` does not end with the running frame. The script stays, and forks each later frame on the draining node.
+
+**Found by** an independent test of the mend of [operator-3011](operator-3011.md), which brought it.
+
+**Cause.** The script may leave only while its job has no anchor there. That is so for a few milliseconds between two frames, and `Drain::step` (`balance/drain.cc`) is not woken by an anchor's end.
+
+**Test.** `drain-that-waits-ends-with-the-running-frame-of-a-forking-shot`.
