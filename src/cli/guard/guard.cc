@@ -76,6 +76,8 @@ struct Other {
   Standing standing;  // As it was last heard.
 
   bool was_heard() const { return !standing.peer_url.empty(); }
+  bool waits_with_no_log() const { return waits && standing.member == 0; }
+  bool waits_restored() const { return waits && standing.is_just_restored; }
 };
 using Others = std::array<Other, 2>;
 
@@ -204,6 +206,12 @@ Outcome<Next> join_unheard_member(const Round& round) {
   return become_seconder(member, {.seconder = {log.member}, .cluster = log.cluster});
 }
 
+// A history that has begun may have begun with a restore, whose log is that of a founder.
+bool saw_cluster_begin(const Others& others) {
+  const auto has_log = [](const Other& other) { return other.standing.member != 0; };
+  return std::ranges::any_of(others, &Other::was_heard) && std::ranges::none_of(others, has_log);
+}
+
 Next compare_with_waiters(const Round& round, const SavedLogEnd& memory) {
   const auto& [member, log, ours, others, roll] = round;
   const auto start_beside_another = [&] {
@@ -214,6 +222,10 @@ Next compare_with_waiters(const Round& round, const SavedLogEnd& memory) {
   const std::size_t lesser = count_lesser_waiters(ours, others);
   if (lesser == 0 || member.is_joining() || ours.is_torn || std::ranges::any_of(others, seconds))
     return Next::wait;
+  // Two disks are lost. If we ran, the restored one would take us for its source.
+  if (std::ranges::any_of(others, &Other::waits_restored) &&
+      std::ranges::any_of(others, &Other::waits_with_no_log))
+    return Next::wait;
   if (ours.position.index != 0 && !memory.has_lead(log)) memory.set_lead(true);
   if (!has_company(round)) return Next::wait;
   await_being_asked(roll, others);
@@ -221,15 +233,28 @@ Next compare_with_waiters(const Round& round, const SavedLogEnd& memory) {
   return log.member != 0 || lesser == others.size() ? Next::start : start_beside_another();
 }
 
+// A founder that was stopped before its first entry looks like a seconder, but has no source.
+bool is_cut_off_founder(const Round& round) {
+  const auto is_blank = [](const Other& other) {
+    return other.waits_with_no_log() && !other.standing.is_joining;
+  };
+  return round.ours.is_seconder && std::ranges::all_of(round.others, is_blank);
+}
+
 Outcome<Next> seek_proof(const Round& round, const SavedLogEnd& memory) {
   const auto& [member, log, ours, others, roll] = round;
   if (auto begun = join_restored_members(member, log, others); !begun) return net::failure(begun.error());
+  if (is_cut_off_founder(round)) return member.remove_data().map([] { return Next::read_disk_again; });
   if (std::ranges::none_of(others, &Other::waits)) {
     if (can_use_lead(round, memory)) return Next::start;
-    return prepare_seat(member, log, /*may_be_founder=*/std::ranges::any_of(others, &Other::was_heard))
-        .map([](bool is_prepared) { return is_prepared ? Next::start : Next::wait; });
+    return prepare_seat(member, log, /*may_be_founder=*/saw_cluster_begin(others)).map([](bool is_prepared) {
+      return is_prepared ? Next::start : Next::wait;
+    });
   }
-  if (std::ranges::all_of(others, &Other::was_heard)) {
+  // If a seconder loses its disk once the source runs, it cannot learn the plan again.
+  const bool may_replace_seconder = ours.is_just_restored && !std::ranges::all_of(others, &Other::waits) &&
+                                    std::ranges::any_of(others, &Other::waits_with_no_log);
+  if (std::ranges::all_of(others, &Other::was_heard) && !may_replace_seconder) {
     if (const auto revival = plan_revival(ours, others[0].standing, others[1].standing)) {
       memory.set_lead(false);
       return take_part(round, *revival);

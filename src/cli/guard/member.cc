@@ -68,6 +68,13 @@ Outcome<> Member::begin_joining() const {
   });
 }
 
+Outcome<> Member::remove_data() const {
+  std::error_code error;
+  remove_all(data / "member", error);
+  if (error) return net::failure(data.native() + ": " + error.message());
+  return {};
+}
+
 void Member::end_joining() const { ::unlink(joining_config().c_str()); }
 
 bool Member::has_caught_up() const {

@@ -34,6 +34,7 @@ struct Member {
   Outcome<> check_has_others() const;  // From which to get its data back.
   Outcome<> begin_joining() const;
   void end_joining() const;
+  Outcome<> remove_data() const;
 
   // Whether it answers, with all that has been committed.
   bool has_caught_up() const;

@@ -67,6 +67,7 @@ std::optional<std::string> reply_to(const std::string& question, const std::stri
   std::optional<asio::ssl::stream<decltype(socket)&>> secured;
   const auto converse = [&](auto& stream, error_code error) {
     if (!error) asio::write(stream, asio::buffer(question), error);
+    std::ignore = ::shutdown(socket.native_handle(), SHUT_WR);  // Or etcd may take 5 s to hang up.
     if (!error) asio::async_read(stream, asio::dynamic_buffer(reply.emplace(), max_answer), [](auto...) {});
   };
   socket.async_connect(*place, [&](error_code error) {

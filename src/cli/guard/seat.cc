@@ -31,10 +31,7 @@ Outcome<bool> become_learner(const Member& member, const etcd::LogEnd& log, cons
                                            : etcd::remove_member_request(seat->id));
     return false;
   }
-  std::error_code error;
-  remove_all(member.data / "member", error);
-  if (error) return net::failure(member.data.native() + ": " + error.message());
-  return true;
+  return member.remove_data().map([] { return true; });
 }
 
 }  // namespace
