@@ -6,8 +6,8 @@ printf '#!/bin/sh\nuntil [ -e go ]; do (echo >%s; hostname; sleep 3; rm %s); don
 chmod +x shot
 start shot on 4 vp run --place here ./shot
 await said shot render4
-try drain 20 on 1 vp drain --wait 4
-[ "$status" = 0 ] || fail "$(grep -c render4 shot.out) frames began on the node; $seen"
+try drain 12 on 1 vp drain --wait 4
+[[ $status = 0 && $(grep -c render4 shot.out) -le 2 ]] || fail "$(grep -c render4 shot.out) frames began on the node; $seen"
 touch go
 finish shot 10
 [ "$status" = 0 ] || fail "$seen"
