@@ -6,8 +6,6 @@ A `--retry` job that was given a file on one machine's own disk is not run again
 
 **Cause.** `patience_with_home` (`daemon/job_service.cc`) is 60 s, which is less than many servers take to boot. After it the refusal is final.
 
-**Fix.** The wait is 30 minutes. `vp resume`, whose user is waiting for the answer, keeps the old minute. The wait has a bound, since a machine that is late cannot be told from one that is gone, and `vp wait` must return.
+**Tried, and undone.** A wait of 30 minutes ([the patch](../paths/half-an-hour-for-a-jobs-own-machine.patch)) was only a longer bound, and brought [operator-4900](operator-4900.md) and [operator-4903](operator-4903.md).
 
-**Test.** `retried-job-goes-on-though-its-own-machine-boots-a-minute-later`.
-
-**Cost.** If the machine does not come back, the notice comes 29 minutes later than it did.
+**Open.** The case `retried-job-goes-on-though-its-own-machine-boots-a-minute-later` asks for the right result, and is expected to fail. It fails on 0.3.0 too.

@@ -6,4 +6,6 @@ It used to be run again on another machine after a minute.
 
 **Cause.** `JobService::run_again` (`daemon/job_service.cc`) has one patience for a job that can run only at home, and for one that has only its output there.
 
+**Fix.** That mend was undone.
+
 **Test.** `retried-job-with-only-its-log-on-a-lost-machine-is-run-again`.

@@ -20,9 +20,7 @@ namespace {
 
 using namespace client;
 
-// For a machine to be back, so that a tied job can run again. A server may have disks to check as it boots.
-constexpr Duration patience_with_home = 30min;
-constexpr Duration resumers_patience_with_home = 60s;  // `vp resume` is waiting for the answer.
+constexpr Duration patience_with_home = 60s;  // For a daemon to be back, so that a tied job can run again.
 // For a file server to be back. The job may never have used it, and it may have been retired.
 constexpr Duration patience_with_mounts = 120s;
 constexpr Duration ledger_patience = 10s;
@@ -548,8 +546,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
                                         host_.places.ties(ties::normal_path(ended.output)));
   const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
   const auto waited = std::chrono::abs(ledger_.options().wall_clock() - ended.ended.value_or(WallTime()));
-  const Duration patience = ended.is_being_resumed() ? resumers_patience_with_home : patience_with_home;
-  if (is_tied && at_home == no_node && waited < patience)
+  if (is_tied && at_home == no_node && waited < patience_with_home)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
   const auto is_back = [this](const std::string& mount) {
     return mounts_ == nullptr || mounts_->is_anywhere(mount);
