@@ -6,4 +6,6 @@ A script that stays with an anchor is never tried again. `vp drain` goes on nami
 
 **Cause.** `Drain::list_residents` (`balance/drain.cc`) keeps the refusals of a process that it holds back, so `is_stuck` stays true.
 
+**Fix.** A process that is held back forgets its refusals.
+
 **Test.** `deadline-spares-a-script-whose-local-file-went-during-an-earlier-drain`.

@@ -6,4 +6,6 @@
 
 **Cause.** The script may leave only while its job has no anchor there. That is so for a few milliseconds between two frames, and `Drain::step` (`balance/drain.cc`) is not woken by an anchor's end.
 
+**Fix.** Only a process that was there when the drain began holds its job back. What a later one makes is part of [operator-4500](operator-4500.md).
+
 **Test.** `drain-that-waits-ends-with-the-running-frame-of-a-forking-shot`.

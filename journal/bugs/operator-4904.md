@@ -6,4 +6,6 @@
 
 **Cause.** `Directory::may_be_part_of_farm` (`net/directory.cc`) looks in `private`, which is closed to them, and takes that for a farm.
 
+**Fix.** `vp cluster up` leaves a public mark in a farm's folder, and only that gives 75.
+
 **Test.** `local-cluster-that-is-down-gives-another-user-a-final-no`.

@@ -43,6 +43,7 @@ void Drain::follow_view() {
     refusals_.clear();
     awaited_.clear();
     companions_.clear();
+    elders_.reset();
     is_alone_ = false;
     return;
   }
@@ -104,10 +105,11 @@ DrainProgress Drain::move_processes() {
   return progress;
 }
 
+// One that was born during the drain holds nobody, or a parent would stay for each next child.
 std::map<JobId, Pid> Drain::anchors_among(const std::vector<Resident>& residents) const {
   std::map<JobId, Pid> anchors;
   for (const Resident& resident : residents) {
-    if (!resident.is_anchor) continue;
+    if (!resident.is_anchor || !elders_->contains(resident.pid)) continue;
     Pid& anchor = anchors.try_emplace(resident.job, resident.pid).first->second;
     if (!is_stuck(anchor)) anchor = resident.pid;
   }
@@ -127,6 +129,10 @@ std::set<JobId> Drain::stuck_jobs_among(const std::vector<Resident>& residents) 
 // A job that is stuck may begin processes for ever, so those are tried but not waited for.
 Drain::Listing Drain::list_residents() {
   const std::vector<Resident> residents = residents_.all();
+  if (!elders_) {
+    elders_.emplace();
+    for (const Resident& resident : residents) elders_->insert(resident.pid);
+  }
   const std::map<JobId, Pid> anchors = anchors_among(residents);
   const std::set<JobId> stuck_jobs = stuck_jobs_among(residents);
   Listing listing;
@@ -147,7 +153,7 @@ Drain::Listing Drain::list_residents() {
     const auto refusal = refusals_.find(pid);
     const bool due = refusal == refusals_.end() || refusal->second.retry_at <= timers_.now();
     if (due && !is_held && !moving_.contains(pid)) queue_.push_back(pid);
-    if (refusal == refusals_.end()) continue;
+    if (refusal == refusals_.end() || is_held) continue;  // Its reason may end while it is not tried.
     if (is_stuck(pid))
       listing.stuck.push_back(fmt::format("process {}: {}", pid.number, refusal->second.reason));
     still_here.insert(*refusal);

@@ -556,6 +556,19 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
   if (plan->awaits_directory && waited < patience_with_mounts && !std::ranges::all_of(awaited, is_back))
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
+  // Its machine may start its daemon before it mounts the servers, and no other's mount would serve.
+  const bool has_own_paths = object_to_paths(request.launch, host_, /*is_from_afar=*/true).has_value();
+  const NodeId bound_to = is_from_afar ? at_home : has_own_paths && takes_work() ? roster.here() : no_node;
+  for (const std::string& mount : plan->homes_mounts) {
+    if (bound_to == no_node || mounts_ == nullptr || mounts_->may_be_on(bound_to, mount)) continue;
+    if (mounts::is_at_or_below(physical_directory(request.launch), mount)) {
+      return tl::unexpected(Reruns::Refusal{
+          Error::refused, fmt::format("its directory is on {}, which its machine has not mounted", mount),
+          patience_with_mounts});
+    }
+    if (waited < patience_with_mounts)
+      return tl::unexpected(Reruns::Refusal{Error::unavailable, "its machine lacks a file server"});
+  }
   // Its first shell would take the bare mount point for a folder that has been restored. It avoids that
   // only by the farm's list, which this machine's own mounts may be ahead of.
   awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());

@@ -93,6 +93,12 @@ std::string_view FarmsMounts::common_mount_of(std::string_view path) const {
   return mount != common_.end() ? std::string_view(*mount) : std::string_view();
 }
 
+bool FarmsMounts::may_be_on(NodeId node, const std::string& mount) const {
+  if (told_ != roster_.self()) return true;
+  const auto report = reports_.find(roster_.incarnation_of(node));
+  return report != reports_.end() && report->second.contains(mount);
+}
+
 // A keeper that takes no work is sent no list.
 bool FarmsMounts::is_listed(std::string_view mount) const {
   const auto holds_it = [&](const auto& entry) {

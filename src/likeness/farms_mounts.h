@@ -34,6 +34,8 @@ class FarmsMounts {
   bool is_anywhere(const std::string& mount) const {
     return farms_.contains(mount) || !lacks_mount(own_, mount);
   }
+  // False only if this node keeps the list, and that one has not said that it has the mount.
+  bool may_be_on(NodeId node, const std::string& mount) const;
   // Whether the nodes that lack it have been told of one that takes work and has it.
   bool is_listed(std::string_view mount) const;
 

@@ -53,7 +53,7 @@ bool has_daemon(const Directory& directory) {
 Refusal absence_of_nodes(const Directory& directory) {
   if (std::error_code ignored; directory.folder() == system_folder && exists(directory.folder(), ignored))
     return {true, "this machine's node is not running; see `systemctl status vpd`"};
-  if (directory.may_be_part_of_farm())
+  if (directory.is_part_of_farm())
     return {true, fmt::format("no node is running in {}, though the farm's other machines may be; start it "
                               "with `vp cluster up`",
                               directory.folder().native())};

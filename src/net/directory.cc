@@ -50,10 +50,7 @@ std::vector<NodeId> Directory::nodes() const {
   return nodes;
 }
 
-// Only a farm's etcd has a certificate, and only the folder's owner can look for it.
-bool Directory::may_be_part_of_farm() const {
-  return ::access((folder_ / "private" / "etcd.crt").c_str(), F_OK) == 0 || errno == EACCES;
-}
+bool Directory::is_part_of_farm() const { return ::access(farms_mark().c_str(), F_OK) == 0; }
 
 std::filesystem::path Directory::path_of(NodeId node) const {
   return folder_ / "nodes" / std::to_string(number_of(node));

@@ -28,7 +28,9 @@ class Directory {
   const std::filesystem::path& folder() const { return folder_; }
   std::vector<NodeId> nodes() const;
   std::optional<Entry> find(NodeId node) const;
-  bool may_be_part_of_farm() const;             // One that `vp cluster plan` has laid out.
+  // A file, in the folders that `vp cluster plan` has laid out.
+  std::filesystem::path farms_mark() const { return folder_ / "farm"; }
+  bool is_part_of_farm() const;
   void disregard() { is_disregarded_ = true; }  // From now on it has no nodes.
 
   Outcome<> announce(NodeId node, std::string_view address) const;

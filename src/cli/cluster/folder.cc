@@ -280,6 +280,7 @@ Outcome<> Folder::kill(const std::vector<Server>& servers) const {
 
 void Folder::remove() const {
   std::error_code ignored;
+  if (exists(secret("etcd.crt"), ignored)) fs::remove(net::Directory(path_).farms_mark(), ignored);
   fs::remove_all(path_ / "private", ignored);
   fs::remove_all(path_ / "nodes", ignored);
   annals::remove_book({path_ / "history", Uid{::geteuid()}});

@@ -14,6 +14,7 @@
 #include "cli/table.h"
 #include "files/own_tapes.h"
 #include "net/dialer.h"
+#include "net/directory.h"
 #include "net/mailboxes.h"
 #include "obituary/watcher.h"
 #include "os/coverage.h"
@@ -198,6 +199,10 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
     if (auto written = write_plan(folder, plan); !written) return written;
   }
   std::filesystem::remove(folder.secret("faults"), ignored);
+  if (exists(folder.secret("etcd.crt"), ignored)) {  // Only a farm has one.
+    if (auto marked = net::write_file(net::Directory(folder.path()).farms_mark(), "", 0644); !marked)
+      return marked;
+  }
   std::filesystem::remove_all(folder.path() / "nodes", ignored);
 
   const auto servers = folder.planned();
