@@ -6,4 +6,6 @@ Inside a need that has been evicted or lost, a `need -o` without `--retry` finds
 
 **Cause.** Only an attempt of `need --retry` or `--evict` has the variable reset. Any other need, and a new job, keeps what it inherits.
 
-**Test.** `inner-need-does-not-resume-from-an-old-picture`, `job-that-a-resumed-frame-starts-is-not-told-to-resume`.
+**Fix.** A need with `-o` sets an inherited `VP_RESUME` to 0, before it decides for itself. Other commands inherit it as before, since they are part of the outer need's work.
+
+**Tests.** `inner-need-does-not-resume-from-an-old-picture` and `job-that-a-resumed-frame-starts-is-not-told-to-resume`.

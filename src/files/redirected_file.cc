@@ -54,10 +54,20 @@ FileStatus touch(Descriptor& file, const OpenFileStatus& before) {
   return before.file;
 }
 
+off_t size_reserved_by(const FileCall& alter) {
+  const auto what = decode<Alteration>(alter.data);
+  const auto* blocks = what ? std::get_if<alteration::Blocks>(&*what) : nullptr;
+  return blocks != nullptr && (blocks->how & FALLOC_FL_KEEP_SIZE) == 0 ? blocks->offset + blocks->size : 0;
+}
+
 }  // namespace
 
 RedirectedFile::RedirectedFile(std::shared_ptr<Descriptor> given)
-    : given_(std::move(given)), start_(lseek(given_->fd(), 0, SEEK_CUR)), own_{start_, start_} {}
+    : given_(std::move(given)), start_{lseek(given_->fd(), 0, SEEK_CUR)} {
+  struct stat status {};
+  start_.size = fstat(given_->fd(), &status) == 0 ? std::max(start_.offset, status.st_size) : start_.offset;
+  own_ = start_;
+}
 
 OrErrno<std::size_t> RedirectedFile::write(std::string data) {
   const OrErrno<std::size_t> count = Write{std::move(data)}.perform(*given_);
@@ -136,7 +146,12 @@ void RedirectedFile::note_success(const streams::Operation& operation, std::uint
                           offset = op.whence == SEEK_CUR ? offset + op.offset : static_cast<off_t>(count);
                         },
                         [&](const FileCall& op) {
-                          if (op.kind == FileCall::Kind::truncate) own_.size = static_cast<off_t>(op.size);
+                          if (op.kind == FileCall::Kind::truncate) {
+                            own_.size = static_cast<off_t>(op.size);
+                            start_.size = std::clamp(own_.size, start_.offset, start_.size);
+                          }
+                          if (op.kind == FileCall::Kind::alter)
+                            own_.size = std::max(own_.size, size_reserved_by(op));
                           if (op.kind == FileCall::Kind::write)
                             own_.size = std::max(own_.size, static_cast<off_t>(op.offset + op.data.size()));
                         },
@@ -149,7 +164,9 @@ void RedirectedFile::rewind() {
   struct stat status {};
   if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || fstat(fd, &status) != 0) return;
   if (status.st_size != own_.size || lseek(fd, 0, SEEK_CUR) != own_.offset) return;
-  if (ftruncate(fd, start_) == 0) lseek(fd, start_, SEEK_SET);
+  if (ftruncate(fd, start_.size) != 0) return;
+  lseek(fd, start_.offset, SEEK_SET);
+  own_ = start_;
 }
 
 }  // namespace vproc::files

@@ -39,7 +39,7 @@ class RedirectedFile {
   std::shared_ptr<Descriptor> given_;
   std::vector<Opening> openings_;
   std::map<int, Descriptor> reopened_;  // By Opening::flags.
-  off_t start_;
+  Extent start_;                        // What it had before the job, less what that has cut off.
   Extent own_;
   std::optional<std::string> proven_path_;  // By which the job last appended to this very file.
 };

@@ -295,8 +295,10 @@ OrErrno<void> StandardDevices::flush() {
   return {};
 }
 
+// If no attempt has used it, whoever has moved it since is another reader, such as our caller's loop.
 void StandardDevices::rewind_input() {
-  if (is_input_a_file()) std::ignore = seek(state_->device(Channel::input).start, SEEK_SET);
+  if (is_input_a_file() && state_->input_file)
+    std::ignore = seek(state_->device(Channel::input).start, SEEK_SET);
 }
 
 void StandardDevices::rewind_output() {

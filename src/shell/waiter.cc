@@ -292,6 +292,9 @@ bool Waiter::follows_cut() const {
 
 // The one place that lets a command go on from a checkpoint.
 void Waiter::offer_checkpoint() {
+  if (wish_.deed &&
+      state_.variables.value(resume_name) != nullptr)  // An outer need's says nothing of our outputs.
+    state_.variables.put({resume_name.text, Text::of(0), resume_name.hash, true, true});
   if (!wish_.is_attempt || !follows_cut()) return;
   const auto run = wish_.deed ? wish_.deed->run.value_or(local::StampRun::Finding{})
                               : local::StampRun::Finding{.may_resume = true};
