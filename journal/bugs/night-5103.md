@@ -1,0 +1,9 @@
+# night-5103: a frame loses its checkpoint if its machine loses the mount
+
+Found by an independent test of the mend of [night-3404](night-3404.md). **Open.**
+
+A frame has a checkpoint and no picture yet, and both are named by `-o`. Its machine loses their mount, and it times out. Its next attempt, on a sound machine, begins afresh. Before that mend it resumed.
+
+**Cause.** If any output is missing, `look_at_remains` in `shell/deed.cc` asks the attempt's node, and takes its answer in place of the right one. That node sees only the bare mount point.
+
+**Test.** `frame-resumes-elsewhere-after-its-machine-loses-the-mount`.
