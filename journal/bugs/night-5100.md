@@ -6,4 +6,6 @@ Scratch fills up, a shot is killed, room is made, and `vp resume` begins each ru
 
 **Cause.** A `need` that is told to end now rewrites its run's record (`has_noted_last_remains`). If that write fails, `amend_last_run` in `files/receipts.cc` removes the record, though it was still true.
 
+**Fix.** The old record stays if the stamps from the job's end cannot be written.
+
 **Test.** `frame-that-is-killed-while-scratch-is-full-resumes`.

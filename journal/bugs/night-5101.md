@@ -6,4 +6,6 @@ A shot is submitted on the only machine that mounts a folder, which another mach
 
 **Cause.** `JobService::run_again` now awaits `homes_mounts` even if that machine has gone. A server has no such mount, so the farm's list never names a holder.
 
+**Fix.** A lost machine's mount is awaited only if the job's directory is the mount point itself, which any machine may have bare.
+
 **Tests.** `shot-of-a-lost-machine-is-resumed-on-the-file-server` and `resumed-shot-goes-on-at-the-file-server-when-its-own-machine-is-lost`.

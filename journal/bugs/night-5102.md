@@ -6,4 +6,6 @@ If a trapped signal comes faster than its trap runs, `trap 'exit 7' HUP` does no
 
 **Cause.** `exit_builtin` gives way to every waiting trap, even of a signal that came after `exit` was reached. Signals do not merge, so the queue never empties.
 
+**Fix.** A trap remembers which others have run inside it, and its `exit` gives way only to the rest. A repeat that is still queued then is lost, as Linux would have merged it.
+
 **Test.** `trap-that-exits-ends-its-script-though-another-signal-keeps-coming`.

@@ -6,4 +6,6 @@ A frame has a checkpoint and no picture yet, and both are named by `-o`. Its mac
 
 **Cause.** If any output is missing, `look_at_remains` in `shell/deed.cc` asks the attempt's node, and takes its answer in place of the right one. That node sees only the bare mount point.
 
+**Fix.** The other machine's look counts only if it finds some output.
+
 **Test.** `frame-resumes-elsewhere-after-its-machine-loses-the-mount`.

@@ -571,7 +571,9 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   }
   // Its first shell would take the bare mount point for a folder that has been restored. It avoids that
   // only by the farm's list, which this machine's own mounts may be ahead of.
-  awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
+  // A folder below such a point is found only where it really is, as on the server's own disk.
+  if (const std::string directory(physical_directory(request.launch)); plan->homes_mounts.contains(directory))
+    awaited.insert(directory);
   for (const std::string& mount : awaited) {
     if (plan->was_resumed && mounts::is_at_or_below(physical_directory(request.launch), mount) &&
         mounts_ != nullptr && !mounts_->is_listed(mount)) {

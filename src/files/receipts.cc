@@ -340,16 +340,23 @@ Finding begin_run(const local::StampRun& request, SharedPaths* shared) {
 void amend_last_run(const local::StampRun& request, const local::Provenance& provenance,
                     SharedPaths* shared) {
   if (request.path.empty() || !fresh_status(shared, AT_FDCWD, unfinished_of(request))) return;
-  if (!write_last_run(request, provenance)) std::ignore = unlink_file({unfinished_of(request)}, shared);
+  // Without stamps from the job's end, the old record is still true.
+  if (write_last_run(request, provenance) || provenance.left.starts_with(left_with_job)) return;
+  std::ignore = unlink_file({unfinished_of(request)}, shared);
 }
 
-// What the request says that the run has left is only recorded.
+// What the request says that the run has left is only recorded. If we look, `may_resume` tells whether any
+// output is there.
 Finding leave_run(const local::StampRun& request, SharedPaths* shared) {
   local::Provenance provenance = request.known.value_or(local::Provenance{});
-  if (provenance.left.empty())
-    provenance.left = look_at(request.outputs, shared).map(&Outputs::digest).value_or("-");
+  bool has_any = false;
+  if (provenance.left.empty()) {
+    const OrErrno<Outputs> present = look_at(request.outputs, shared);
+    provenance.left = present.map(&Outputs::digest).value_or("-");
+    has_any = present && !present->files.empty();
+  }
   amend_last_run(request, provenance, shared);
-  return {.provenance = std::move(provenance)};
+  return {.may_resume = has_any, .provenance = std::move(provenance)};
 }
 
 // A parked program knows which files are its own, so it is enough that none has changed.

@@ -198,6 +198,7 @@ struct StandardDevices::State {
   std::optional<termios> original, wanted;       // Set once the job has changed the modes.
   bool is_changed = false;                       // The terminal has the modes that are wanted.
   bool is_told_to_end = false;
+  bool has_moved_input = false;  // By a read or a seek of the job's.
   std::optional<boost::asio::steady_timer> read_timer;
 };
 
@@ -208,6 +209,7 @@ StandardDevices::~StandardDevices() { restore_terminal(); }
 
 OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, Until until) {
   auto& device = state_->device(channel);
+  state_->has_moved_input |= channel == Channel::input;
   if (channel == Channel::input && is_input_a_file())
     return state_->input().read(until == Until::newline ? std::min(limit, likely_line) : limit, until);
   if (device.is_terminal) {
@@ -222,6 +224,7 @@ OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, U
 
 // Never of a pipe: another program might take what we had seen, and it would be read twice.
 std::string StandardDevices::peek(std::size_t limit) {
+  state_->has_moved_input = true;
   return is_input_a_file() ? state_->input().claim_lines(limit) : "";
 }
 
@@ -297,7 +300,7 @@ OrErrno<void> StandardDevices::flush() {
 
 // If no attempt has used it, whoever has moved it since is another reader, such as our caller's loop.
 void StandardDevices::rewind_input() {
-  if (is_input_a_file() && state_->input_file)
+  if (is_input_a_file() && state_->has_moved_input)
     std::ignore = seek(state_->device(Channel::input).start, SEEK_SET);
 }
 
@@ -331,6 +334,7 @@ OrErrno<std::uint64_t> StandardDevices::seek(std::int64_t offset, int whence) {
   if (whence != SEEK_SET && whence != SEEK_CUR) {
     if (const auto fresh = look({FileCall::Kind::describe}); !fresh) return tl::unexpected(fresh.error());
   }
+  state_->has_moved_input |= whence != SEEK_CUR || offset != 0;
   return state_->input().seek(offset, whence);
 }
 

@@ -379,7 +379,7 @@ bool DeedChecks::look_at_remains(const Subject& need, NodeId witness) {
   if (remains_.stage == Remains::Stage::asked) {
     const auto finding = find(need, [&] { return Streams::stamp_on(remains_.witness, look()); });
     if (!finding) return false;
-    keep(*finding);
+    if (finding->may_resume) keep(*finding);  // One that finds nothing may have lost the mount.
     remains_.stage = Remains::Stage::seen;
   }
   return true;

@@ -28,6 +28,8 @@ const Trap* find_trap(const State& state, int signal) {
 
 void enter(Process& process, const Trap& trap) {
   State& state = process.state;
+  if (auto* outer = innermost<Handler>(state); outer != nullptr && trap.signal != 0)
+    outer->nested |= bit_of(trap.signal);
   Handler handler{
       {std::exchange(state.at, {}), std::exchange(state.tested, false)}, trap.signal, state.status};
   const bool in_scope = !state.frames.empty() && std::holds_alternative<Scope>(state.frames.back()) &&
@@ -123,10 +125,11 @@ bool is_signals_trap(const Frame& frame) {
   return handler != nullptr && handler->signal != 0;
 }
 
-SignalMask signals_being_handled(const State& state) {
+SignalMask signals_met_by_traps(const State& state) {
   SignalMask signals = 0;
   for (const Frame& frame : state.frames) {
-    if (is_signals_trap(frame)) signals |= bit_of(std::get<Handler>(frame).signal);
+    if (const auto* handler = std::get_if<Handler>(&frame))
+      signals |= handler->nested | (handler->signal != 0 ? bit_of(handler->signal) : 0);
   }
   return signals;
 }

@@ -25,6 +25,6 @@ void swap_scope_beneath_handler(State& state);
 // another.
 void give_way_to_traps(Process& process, SignalMask signals);
 bool is_signals_trap(const Frame& frame);
-SignalMask signals_being_handled(const State& state);
+SignalMask signals_met_by_traps(const State& state);  // Theirs are running, or have run inside one that is.
 
 }  // namespace vproc::shell
