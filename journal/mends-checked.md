@@ -12,6 +12,20 @@ On one machine of 32 cores, with [membership on its own thread](busy-nodes.md), 
 
 The main job's three runs beside that loop passed again on 6806d575, with seeds 21 to 23 and no node declared dead. Ctrl-C's medians were 21, 23 and 32 ms, and its worst 0.9 s.
 
+On e7b3fb77 it passed once more, with seed 41, 51 listings and no node declared dead. Ctrl-C's median was 35 ms, and its worst 0.8 s.
+
+### A campaign that failed
+
+`make faults-farm` on e7b3fb77, with seed 40001, made 569 faults. No daemon crashed, and no signal, exit, status or byte was wrong. The slowest report of a crash took 6.1 s while there were majorities. Three checks failed.
+
+| Check | What happened |
+|---|---|
+| `no_healthy_node_dies`, 16 cases | About 190 s in, after two coordinators had crashed, daemons logged waits of up to 6.4 s for a processor, and etcd's syncs took over a second. The load average ended at 257 |
+| `only_struck_nodes_are_blamed`, 11 | Those that we read named the same nodes |
+| `jobs_end_with_their_status`, 9 | Jobs whose clients were killed ended by SIGKILL, and not by SIGHUP. The four that were printed came in the first 10 s, while the other 780,000 processes were being started |
+
+We did not record how much time the host took from this virtual machine, which has at times been a quarter. So we cannot say whether the host or a mend since seed 915872798 is to blame.
+
 ## What they cost the main job
 
 The main job ran for 30 trials with seed 7, on 1,000 nodes and an idle machine of 32 cores. 949b455b and 0d0c4c9c took turns, three times each.
@@ -33,6 +47,8 @@ Later 949b455b and efe2316a took turns likewise, on another machine.
 | Ctrl-C in the middle of a launch, worst | 41 ms | 66 ms |
 | Launch, middle run | 70 ms | 74 ms |
 | Processor time, middle run | 350 s | 382 s |
+
+Then 949b455b and a8e412b2. Ctrl-C's median went from 21.4 to 21.8 ms, and launch from 72.6 to 74.0 ms. The worst stop in the middle of a launch rose from 33–43 to 52–77 ms.
 
 No mend was timed alone.
 
