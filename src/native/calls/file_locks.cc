@@ -14,6 +14,7 @@
 #include "native/process/process.h"
 #include "native/trace/filter.h"
 #include "os/mountinfo.h"
+#include "streams/marks.h"
 #include "ties/disk_names.h"
 
 namespace vproc::native::calls {
@@ -367,8 +368,11 @@ Task identify(Syscall& call, Locked& file) {
   const auto& places = call.process.services().places;
   if (!places) co_return;
   if (const auto proxy = file_proxy_in(call)) {
-    std::optional<OpenFileStatus> found;
-    co_await describe(call, proxy->stream(), found);
+    const FileCall question{.kind = FileCall::Kind::describe, .size = streams::described_for_lock};
+    IoResult result;
+    co_await on_file(call, proxy->stream(), question, result);
+    if (call.is_running() || call.was_interrupted()) co_return call.restart();  // It has dozed meanwhile.
+    const auto found = result.error == 0 ? decode<OpenFileStatus>(result.data) : std::nullopt;
     if (found) file = {found->path, S_ISDIR(found->file.mode), found->file.inode};
   } else if (const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0))) {
     file = {name_of(call, call.int_arg(0)), inode->type == S_IFDIR, inode->number};

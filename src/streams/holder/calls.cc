@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/callbacks.h"
+#include "streams/marks.h"
 #include "streams/streams.h"
 
 namespace vproc::streams {
@@ -57,8 +58,11 @@ void end_for_withheld_input(Vproc& reader, bool has_taken_bytes) {
 // A program that opens a file anew through /dev/fd, or maps it, begins by having it described.
 void account_for_side_stream(const Call& call, Vproc& self) {
   if (call.stream == nullptr || !call.stream->is_counted_everywhere()) return;
+  const FileCall* on_file = call.operation<FileCall>();
+  if (on_file != nullptr && on_file->kind == FileCall::Kind::describe && on_file->size == described_for_lock)
+    return;
   const bool is_use = call.operation<Read>() != nullptr || call.operation<Write>() != nullptr ||
-                      (call.operation<FileCall>() != nullptr && S_ISREG(Descriptions::type_of(*call.stream)));
+                      (on_file != nullptr && S_ISREG(Descriptions::type_of(*call.stream)));
   if (is_use) Kernel::note_input(self, Streams::opening_number(call.stream));
 }
 
