@@ -8,6 +8,14 @@
 namespace vproc::shell {
 namespace {
 
+// An opening that a real program made has no path to tell it by.
+bool also_writes_to(const Descriptors& descriptors, const Stream& fifo) {
+  const std::string_view path = Streams::path_of(fifo);
+  return path.starts_with('/') && std::ranges::any_of(descriptors.entries(), [&](const auto& other) {
+           return other.stream->is_writable() && Streams::path_of(other.stream) == path;
+         });
+}
+
 // Other outputs than stdout are logs. A FIFO that is open both ways is a job server's or a semaphore's. What
 // is read from a socket can be counted only on stdin, where it stands for a pipe.
 bool is_watched(const Streams& streams, const Descriptors& descriptors, const Descriptors::Entry& entry) {
@@ -26,7 +34,8 @@ bool is_watched(const Streams& streams, const Descriptors& descriptors, const De
   if (type == S_IFREG)
     return stream != descriptors.get(STDOUT_FILENO) && stream != descriptors.get(STDERR_FILENO);
   if (stream->kind() == Description::Kind::pipe) return !holds_write_end(descriptors, stream);
-  return type == S_IFIFO && !stream->is_writable() && stream->kind() != Description::Kind::withheld;
+  return type == S_IFIFO && !stream->is_writable() && stream->kind() != Description::Kind::withheld &&
+         !also_writes_to(descriptors, stream);
 }
 
 bool is_input(int fd, const Stream& stream) { return fd != STDOUT_FILENO || !stream->is_writable(); }

@@ -88,6 +88,10 @@ struct Streams::Parts {
       const Tenancy* tenancy = Kernel::tenancy_of(*eldest);  // It may be an orphan.
       return tenancy != nullptr && tenancy->asker != 0 ? tenancy->asker : eldest->pid().number;
     };
+    holdings.is_outside_needs = [&core](Pid caller) {
+      const Vproc* process = core.find(caller);
+      return process != nullptr && Kernel::tenancy_of(*process) == nullptr;
+    };
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     holdings.on_credit_recalled = [this](const Holding& pipe) { hooks.credit_recalled(pipe); };

@@ -5,6 +5,7 @@
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "streams/home/arbiter.h"
+#include "streams/marks.h"
 
 namespace vproc::streams {
 namespace {
@@ -449,6 +450,8 @@ void Holdings::send_request(Token token) {
     request.heeds_mode = call->task.heeds_mode;
     request.clients_log = word_on_clients_log(*call);
     if (reference.is_file) request.family = family_of(call->caller);
+    if (reference.is_file && S_ISFIFO(reference.type) && is_outside_needs(call->caller))
+      request.family = outside_needs;
   } else if (!open.is_repeat) {
     return on_reply({token});
   }

@@ -97,6 +97,7 @@ class Holdings {
   void on_loan(OnLoan handler) { loan_ = std::move(handler); }
 
   std::function<std::uint32_t(Pid)> family_of = [](Pid) { return 0; };  // See Request::family.
+  std::function<bool(Pid)> is_outside_needs = [](Pid) { return false; };
   // A process that only holds a lock makes no call that could tell it of the loss.
   std::function<void(JobId)> on_damaged = [](JobId) {};
   // Keeps the job from ending until the result is called, since that may yet be due.

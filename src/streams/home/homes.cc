@@ -8,6 +8,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "streams/marks.h"
 
 namespace vproc::streams {
 namespace {
@@ -449,7 +450,8 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
                           Answer answer, const Deputies::Measured& measured = {}) {
     const auto still_open = weak.lock();
     if (still_open == nullptr) return;
-    if (moves_bytes) still_open->account.note_use(from, answer.count + answer.data.size(), family);
+    if (moves_bytes && family != outside_needs)
+      still_open->account.note_use(from, answer.count + answer.data.size(), family);
     deputies_.await_record(still_open, {name, oldest, std::move(answer), give}, measured);
   };
   const auto done = [record]<class T>(OrErrno<T> result) { record(answer_for(std::move(result))); };

@@ -1,0 +1,11 @@
+# A frame takes a token from a named FIFO by one descriptor, and gives it back by another. It is tried again when it fails.
+cluster 1
+install /dev/stdin render <<END
+#!/bin/sh
+read -r token <&3
+echo "\$token" >&4
+[ "\$VP_ATTEMPT" -ge $(either 2 1) ] && echo rendered
+END
+mkfifo tokens
+try shot 15 vp run -c 'exec 4<>tokens 3<tokens; echo a >&4; need --retry 1 --on fail ./render'
+expect 0 rendered
