@@ -6,12 +6,12 @@ A `need --retry` that has read from a socket, which is what Node.js gives it as 
 
 **Cause.** `is_watched` leaves out sockets, terminals, and named FIFOs other than stdin.
 
-**Fix.** A socket that is only stdin, and a named FIFO that is open only for reading, are watched as a pipe is. If the attempt has read from one there is no retry, and the job fails.
+**Fix.** An end of a socket pair that is only stdin, and a named FIFO that is open only for reading, are watched as a pipe is. If the attempt has read from one there is no retry, and the job fails.
 
 **Wrong guess.** That watching them was enough. Their home answered a mark with the error of `lseek`, so a need that had read nothing was not retried either. It now gives their count of use.
 
-**Cost.** An attempt's programs read these through the daemon. As with a pipe, a failed attempt is not tried again if another process has read from the FIFO meanwhile.
+**Cost.** An attempt's programs read these through the daemon. As with a pipe, a failed attempt is not tried again if another need has read from the FIFO meanwhile.
 
 **Test.** `retried-need-gets-no-empty-input-from-a-socket`, `retried-need-gets-no-empty-input-from-a-named-fifo`, and for the other side `need-that-left-its-socket-and-fifo-unread-is-retried`.
 
-**Open** for a socket on any other descriptor: `retried-need-gets-no-empty-input-from-a-side-socket`. A proxy cannot stand for a socket that goes both ways, and to refuse a retry to every need that holds one would fail jobs that succeed today.
+**Open** for any other socket: `retried-need-gets-no-empty-input-from-a-side-socket`. A proxy cannot stand for a socket that goes both ways, and to refuse a retry to every need that holds one would fail jobs that succeed today.

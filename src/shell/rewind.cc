@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "streams/marks.h"
+
 namespace vproc::shell {
 namespace {
 
@@ -17,7 +19,7 @@ bool also_writes_to(const Descriptors& descriptors, const Stream& fifo) {
 }
 
 // Other outputs than stdout are logs. A FIFO that is open both ways is a job server's or a semaphore's. What
-// is read from a socket can be counted only on stdin, where it stands for a pipe.
+// is read from a socket can be counted only on stdin, and for an end of a pair, which stands for a pipe.
 bool is_watched(const Streams& streams, const Descriptors& descriptors, const Descriptors::Entry& entry) {
   const Stream& stream = entry.stream;
   const std::uint32_t type = streams.type_of(stream);
@@ -26,8 +28,8 @@ bool is_watched(const Streams& streams, const Descriptors& descriptors, const De
   if (entry.fd == STDIN_FILENO) {
     const bool is_only_input =
         std::ranges::count(descriptors.entries(), stream, &Descriptors::Entry::stream) == 1;
-    return stream->is_readable() &&
-           (type == S_IFREG || type == S_IFIFO || (type == S_IFSOCK && is_only_input));
+    return stream->is_readable() && (type == S_IFREG || type == S_IFIFO ||
+                                     (Streams::path_of(stream) == streams::paired_socket && is_only_input));
   }
   if (type == S_IFREG && (entry.fd == STDOUT_FILENO || !stream->is_writable())) return true;
   if (!stream->is_readable() || entry.fd <= STDERR_FILENO) return false;

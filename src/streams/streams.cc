@@ -18,6 +18,7 @@
 #include "streams/home/recovery.h"
 #include "streams/home/sole_holders.h"
 #include "streams/home/spare_outputs.h"
+#include "streams/marks.h"
 
 namespace vproc {
 
@@ -264,7 +265,8 @@ Stream Streams::withheld_input(const Stream& input) {
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance) {
   const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
-  if (is_stateless_device(provenance.device)) name = provenance.device.c_str();
+  if (is_stateless_device(provenance.device) || provenance.device == streams::paired_socket)
+    name = provenance.device.c_str();
   Stream stream = parts_->descriptions.adopt(
       {.file = std::move(file), .job = job, .path = name, .record = {.is_lent = true}}, flags);
   static_cast<Holding&>(*stream).reference.obstacle = std::move(provenance.obstacle);
@@ -293,7 +295,8 @@ int Streams::kernel_descriptor(JobId job, const Stream& stream) const {
 }
 
 std::optional<LateLoan> Streams::lend_late(JobId job, const Stream& file) {
-  if (type_of(file) != S_IFREG || as_plain(*file) != nullptr) return LateLoan{};
+  const bool may_be_lent = type_of(file) == S_IFREG || (type_of(file) == S_IFSOCK && file->is_counted());
+  if (!may_be_lent || as_plain(*file) != nullptr) return LateLoan{};
   parts_->deferral.forget_file_contents(job);
   return parts_->descriptions.lend_late(job, *file);
 }

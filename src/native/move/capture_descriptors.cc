@@ -13,6 +13,7 @@
 #include "native/move/descriptors.h"
 #include "native/process/process.h"
 #include "native/process/sharers.h"
+#include "streams/marks.h"
 
 namespace vproc::native {
 namespace {
@@ -188,6 +189,7 @@ class Capture {
     if (Stream output = services_.lent_outputs.stream_behind(pid_, held.fd())) return output;
     if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
+    if (is_socket_for_pipe(held)) return export_description(held, {std::string(streams::paired_socket)});
     // A description that stays here keeps its locks and its offset, and its home serves the reads and writes
     // of a file, a folder or a socket. But a socket's proxy has one direction, which only a standard
     // descriptor's number tells.
@@ -441,7 +443,7 @@ class Capture {
 
   Source export_socket(Held held) {
     held.flags = (held.flags & ~O_ACCMODE) | (held.fd() == STDIN_FILENO ? O_RDONLY : O_WRONLY);
-    return stream_end(export_description(held), held);
+    return stream_end(export_description(held, {std::string(streams::paired_socket)}), held);
   }
 
   Source new_socket(const Held& held) const {
