@@ -6,7 +6,7 @@ A program that holds a record lock loses it, in silence, when it executes `need`
 
 **Cause.** The real process ends when a shell takes its place, and `stream_for` does not look at `has_record_lock`.
 
-**Fix.** No shell takes the place of a process that has a record lock, so the lock lasts. As with any other obstacle, a program with a default need then runs without waiting for room and says so, and `need` itself gives 1. A `vsh` that is executed with the lock stays a real process, and says that it cannot run programs.
+**Fix.** No shell takes the place of a process that has a record lock, so the lock lasts. As with any other obstacle, a program with a default need then runs without waiting for room and says so, and `need` itself gives 1. A `vsh` that is executed with the lock says so, and gives 126.
 
 **Test.** `record-lock-lasts-through-an-exec-of-need`.
 

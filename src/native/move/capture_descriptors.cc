@@ -11,6 +11,7 @@
 #include <span>
 
 #include "native/move/descriptors.h"
+#include "native/move/shell_exec.h"
 #include "native/process/process.h"
 #include "native/process/sharers.h"
 #include "streams/marks.h"
@@ -97,7 +98,7 @@ Held look_at(const Process& process, int fd) {
 
 // Why a running program cannot take this along, whoever else has it. Empty if it may be able to.
 std::string obstacle_in(const Held& held) {
-  if (held.is_locked) return fmt::format("it holds a lock on {}", held.name);
+  if (held.is_locked) return fmt::format("{} {}", holds_lock, held.name);
   if ((held.flags & O_ASYNC) != 0) return fmt::format("it gets SIGIO from descriptor {}", held.fd());
   const bool is_kernels = !held.name.starts_with('/') || held.name.starts_with("/proc/");
   switch (held.inode.type) {

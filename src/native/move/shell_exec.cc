@@ -153,6 +153,12 @@ bool become_shell(Process& process) {
     hand_over_to_shell(process, under_need, !under_need.empty() && execution_of(process).words_added != 0);
     return true;
   } catch (const Refusal& refusal) {
+    // A real vsh can run no program, and its script might hide that.
+    if (runs_vsh(process) && !is_need(process) && std::string_view(refusal.what()).starts_with(holds_lock)) {
+      process.complain(fmt::format("cannot run its script, since {}", refusal.what()));
+      process.self().exit(Status::exited(126));
+      return false;
+    }
     if (!under_need.empty())
       process.complain(fmt::format("ran without waiting for room, since {}", refusal.what()));
     if (is_need(process)) {

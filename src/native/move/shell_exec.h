@@ -10,6 +10,9 @@ namespace vproc::native {
 class Process;
 struct Execution;
 
+// How a Refusal for a lock begins.
+inline constexpr std::string_view holds_lock = "it holds a lock on";
+
 // Whether its program is vsh, even if an upgrade has replaced that file since.
 bool runs_vsh(const Process& process);
 
