@@ -149,6 +149,13 @@ void watch_side_streams(const Subject& need, const Deed& deed, std::vector<std::
   }
 }
 
+bool is_nameless(const OpenFileStatus& file) { return file.file.links == 0 || mounts::is_removed(file.path); }
+
+// Through a proxy, a file in memory cannot be opened anew, nor a removed one executed.
+bool needs_real_descriptor(const OpenFileStatus& file) {
+  return is_nameless(file) && (file.path.starts_with("/memfd:") || (file.file.mode & S_IXUSR) != 0);
+}
+
 // Its use cannot be seen, since no proxy can stand for all that a socket does.
 bool holds_side_socket(const Subject& need) {
   return std::ranges::any_of(need.state.descriptors.entries(), [&](const Descriptors::Entry& entry) {
@@ -276,11 +283,13 @@ bool DeedChecks::find_side_files(const Subject& need, Deed& deed) {
     if (!result) return false;
     last_described_ = entry.fd;
     const std::optional<OpenFileStatus> file = decode<OpenFileStatus>(result->data);
-    const bool is_side_file =
-        !file || (stream->is_writable() && (file->flags & O_APPEND) == 0) ||
-        (stream->is_readable() && (file->file.links == 0 || mounts::is_removed(file->path)));
-    if (is_side_file && std::ranges::count(deed.side_files, entry.fd) == 0)
+    const bool is_side_file = !file || (stream->is_writable() && (file->flags & O_APPEND) == 0) ||
+                              (stream->is_readable() && is_nameless(*file));
+    if (file && needs_real_descriptor(*file)) {
+      deed.has_unwatched_file = true;
+    } else if (is_side_file && std::ranges::count(deed.side_files, entry.fd) == 0) {
       deed.side_files.push_back(entry.fd);
+    }
   }
   return true;
 }
@@ -428,10 +437,12 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view 
   std::vector<std::uint64_t> watched = watch_outside_pipes(need);
   watch_side_streams(need, deed, watched);
   Kernel::pledge(need.self, encode(pledge), watched);
-  if (!holds_side_socket(need)) return;
+  if (!holds_side_socket(need) && !deed.has_unwatched_file) return;
   Kernel::note_input(need.self, 0);
   need.self.add_notice(
-      {.text = "a need will run again in a later attempt, since it was given a socket that it may have read",
+      {.text = fmt::format(
+           "a need will run again in a later attempt, since it was given {} that it may have read",
+           deed.has_unwatched_file ? "a file with no name" : "a socket"),
        .forbids_success = false});
 }
 

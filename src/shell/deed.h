@@ -19,7 +19,8 @@ struct Deed {
   bool has_log = false;                         // By --log, so that its streams do not matter.
   std::string
       checkpoint;  // Its outputs' stamps as it resumes, if a failure that leaves them so is to spare them.
-  std::vector<int> side_files;  // Descriptors of files that a later attempt may find empty or different.
+  std::vector<int> side_files;      // Descriptors of files that a later attempt may find empty or different.
+  bool has_unwatched_file = false;  // It has another such file, for which no proxy can stand.
 };
 
 // Whether the command that `parent` is calling has a redirection or a pipe of its own as stdin.
