@@ -6,7 +6,7 @@ Found by an independent test of the clients.
 
 **Cause.** A detached job's stdin becomes `/dev/null` whatever it was. A refusal would do.
 
-**Fix.** If stdin is a file that has data and has not been read from, `vp` passes its path in `VP_DETACHED_INPUT`, and each attempt's prologue opens it. If no node can, the job is refused or gives 126.
+**Fix.** If stdin is a file that has data and has not been read from, `vp` passes its path in `VP_DETACHED_INPUT`, and each attempt's prologue opens it. If it cannot, a read of stdin fails the job: see [clients-4804](clients-4804.md).
 
 **Wrong guess.** A refusal of any stdin with data would not do: `while read shot; do vp run --detach ...; done <shots` has one. Such a list has been read in part, which is how it is told apart, and those jobs still get `/dev/null`.
 

@@ -13,7 +13,7 @@ inline constexpr std::string_view program_name_variable = "VP_PROGRAM_NAME";
 inline constexpr std::string_view piped_script_variable = "VSH_PIPED_SCRIPT";
 inline constexpr std::string_view piped_script_text = "<script>";
 
-// The path of the file that a detached job is to open as its stdin.
+// The file that a detached job is to open as its stdin: its stamp (input_stamp.h), a space and its path.
 inline constexpr std::string_view detached_input_variable = "VP_DETACHED_INPUT";
 
 }  // namespace vproc

@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/first_line.h"
+#include "base/input_stamp.h"
 #include "base/launch_variables.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
@@ -149,23 +150,23 @@ SignalMask signals_to_ignore() {
   return ignored;
 }
 
-// A detached job opens this again. A file that has been read in part is another's, such as a loop's list.
-std::optional<std::string> file_for_detached_input() {
+// A detached job opens stdin again. A file that has been read in part is another's, such as a loop's list.
+void give_input(client::Launch& launch) {
   struct stat file {};
   if (fstat(STDIN_FILENO, &file) != 0 || !S_ISREG(file.st_mode) || file.st_size == 0 ||
       (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) == O_WRONLY || lseek(STDIN_FILENO, 0, SEEK_CUR) != 0)
-    return std::nullopt;
+    return;
+  std::string head(stamped_head_size, '\0');
+  head.resize(std::max<ssize_t>(pread(STDIN_FILENO, head.data(), head.size(), 0), 0));
   std::error_code error;
-  const fs::path path = fs::read_symlink("/proc/self/fd/0", error);
-  return fs::equivalent(path, "/proc/self/fd/0", error) ? path : "";
-}
-
-// Other machines may know the directory only by the path with links, so a name in it is opened from there.
-void give_input(client::Launch& launch, const std::string& path) {
-  const std::string inside = fs::current_path() / "";
-  const std::string name = path.starts_with(inside) ? "./" + path.substr(inside.size()) : path;
-  launch.environment.insert(launch.environment.begin(), fmt::format("{}={}", detached_input_variable, name));
-  if (name == path) launch.own_paths.insert(launch.own_paths.begin() + 1, path);
+  std::string path = fs::read_symlink("/proc/self/fd/0", error);
+  if (!fs::equivalent(path, "/proc/self/fd/0", error)) path.clear();
+  // Other machines may know the directory only by the path with links, so a name in it is opened from there.
+  if (const std::string inside = fs::current_path() / ""; path.starts_with(inside))
+    path = "./" + path.substr(inside.size());
+  launch.environment.insert(launch.environment.begin(),
+                            fmt::format("{}={} {}", detached_input_variable,
+                                        stamp_of_input(head, file.st_size, file.st_mtim.tv_sec), path));
 }
 
 int launch(Options& options, Words arguments, Keys keys) {
@@ -180,14 +181,7 @@ int launch(Options& options, Words arguments, Keys keys) {
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
   describe_own_files(launch, options.script);
-  const bool may_take_input = options.detach && !options.is_stdin_the_script;
-  if (const auto input = may_take_input ? file_for_detached_input() : std::nullopt) {
-    if (input->empty()) {
-      return complain(usage_error,
-                      "a detached job cannot read this stdin, which has no name: use a file, or </dev/null");
-    }
-    give_input(launch, *input);
-  }
+  if (options.detach && !options.is_stdin_the_script) give_input(launch);
   if (const SignalMask ignored = signals_to_ignore(); ignored != 0)
     launch.environment.push_back(fmt::format("{}{}", client::ignored_signals_variable, ignored));
   if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {

@@ -38,11 +38,7 @@ constexpr std::string_view explain_output = R"sh(
   exit 126
 })sh";
 constexpr std::string_view open_input = R"sh(
-command exec <"${0}" || {{
-  why=$({{ true <"${0}"; }} 2>&1)
-  vpnotice -f "node $(whereami) cannot read the job's input from ${0}: ${{why##*: }}"
-  exit 126
-}}
+vpinput "${{{0}%% *}}" "${{{0}#* }}"
 unset {0})sh";
 constexpr std::string_view become_job = R"sh(
 shift 2; exec vsh "$@")sh";

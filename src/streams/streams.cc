@@ -258,6 +258,7 @@ Stream Streams::terminal() {
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::withheld_input(const Stream& input) {
+  if (input == nullptr) return parts_->descriptions.missing_input();
   if (input->kind() == Description::Kind::withheld) return input;
   const bool is_clients_pipe = channel_of(input) == Channel::input && S_ISFIFO(type_of(input));
   return parts_->descriptions.withheld_input(is_clients_pipe ? channel_of(input) : std::nullopt);

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
+#include "base/input_stamp.h"
 #include "shell/builtins/builtin.h"
 #include "shell/builtins/job_operands.h"
 #include "shell/run/jobs.h"
@@ -368,6 +369,28 @@ Outcome output(Invocation& call) {
   return 0;
 }
 
+// Null unless the path leads to a file with that stamp.
+Stream open_stamped(Process& process, std::string_view stamp, std::string_view path) {
+  if (path.empty() || !S_ISREG(process.stat(path).status.mode))
+    return nullptr;  // A FIFO would keep us waiting.
+  const Stream file = process.open(path, O_RDONLY).stream;
+  if (file == nullptr) return nullptr;
+  const FileStatus found = process.ask([&] { return Io::on_file(file, {}); }).status;
+  const Answer& head = process.ask([&] {
+    return Io::on_file(file, {FileCall::Kind::read, 0, stamped_head_size});
+  });
+  return stamp_of_input(head.data, found.size, found.modified_ns / 1'000'000'000) == stamp ? file : nullptr;
+}
+
+// The job may only have inherited that stdin, so its lack is no failure until it is read.
+Outcome input(Invocation& call) {
+  if (call.operands.size() != 2) raise_error("usage: vpinput STAMP FILE");
+  Process& process = call.process;
+  const Stream file = open_stamped(process, call.operands[0].view(), call.operands[1].view());
+  process.state.descriptors.set(0, file != nullptr ? file : process.services.streams.withheld_input(nullptr));
+  return 0;
+}
+
 }  // namespace
 
 std::span<const Builtin> signal_builtins() {
@@ -382,6 +405,7 @@ std::span<const Builtin> signal_builtins() {
       {"vpnotice", notice},
       {"vptmp", local_tmp, false, 8, own_process},
       {"vpoutput", output},
+      {"vpinput", input},
   });
   return table;
 }

@@ -55,6 +55,15 @@ void end_for_withheld_input(Vproc& reader, bool has_taken_bytes) {
   reader.exit(failed);
 }
 
+void end_for_missing_input(Vproc& reader) {
+  reader.add_notice(
+      {"the job read its stdin, a file that has changed, has gone or cannot be opened on the farm: keep it "
+       "in "
+       "a folder that the farm shares, or give the job </dev/null"});
+  Kernel::note_input(reader, 0);
+  reader.exit(Status::exited(1));
+}
+
 // A program that opens a file anew through /dev/fd, or maps it, begins by having it described.
 void account_for_side_stream(const Call& call, Vproc& self) {
   if (call.stream == nullptr || !call.stream->is_counted_everywhere()) return;
@@ -77,7 +86,11 @@ bool accounts_for_input(const Call& call, Vproc& self) {
     const bool has_taken_bytes = !call.result.data.empty();
     if (as_plain(*call.stream)->fields.channel && !has_taken_bytes && call.result.error != EAGAIN)
       return true;
-    end_for_withheld_input(self, has_taken_bytes);
+    if (as_plain(*call.stream)->fields.is_out_of_reach) {
+      end_for_missing_input(self);
+    } else {
+      end_for_withheld_input(self, has_taken_bytes);
+    }
     return false;
   }
   // A FIFO that is open both ways is a job server's or a semaphore's.

@@ -14,6 +14,7 @@ struct Plain final : Description {
     bool is_file = false;
     std::uint32_t opening = 0;  // As in ClientRequest.
     bool is_withheld = false;
+    bool is_out_of_reach = false;  // It is withheld since it stands for a file that a detached job lacks.
     std::int64_t job_began_ns =
         0;  // Unless 0, it is that job's alone, so that a node can tell if it holds it.
 
@@ -50,6 +51,7 @@ class Descriptions {
   Stream withheld_input(std::optional<Channel> behind) {
     return plain({.channel = behind, .readable = true, .is_withheld = true});
   }
+  Stream missing_input() { return plain({.readable = true, .is_withheld = true, .is_out_of_reach = true}); }
   Stream client(Channel channel, ClientLayout::Kind kind, std::int64_t job_began_ns = 0);
   bool holds_output(const Job& job, Channel channel) const;  // Of its client.
   Stream new_opening(const Description& file, std::string_view answer,
