@@ -18,6 +18,7 @@
 #include "streams/home/recovery.h"
 #include "streams/home/sole_holders.h"
 #include "streams/home/spare_outputs.h"
+#include "streams/marks.h"
 
 namespace vproc {
 
@@ -87,6 +88,10 @@ struct Streams::Parts {
       if (eldest == nullptr) return caller.number;
       const Tenancy* tenancy = Kernel::tenancy_of(*eldest);  // It may be an orphan.
       return tenancy != nullptr && tenancy->asker != 0 ? tenancy->asker : eldest->pid().number;
+    };
+    holdings.is_outside_needs = [&core](Pid caller) {
+      const Vproc* process = core.find(caller);
+      return process != nullptr && Kernel::tenancy_of(*process) == nullptr;
     };
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
@@ -253,6 +258,7 @@ Stream Streams::terminal() {
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::withheld_input(const Stream& input) {
+  if (input == nullptr) return parts_->descriptions.missing_input();
   if (input->kind() == Description::Kind::withheld) return input;
   const bool is_clients_pipe = channel_of(input) == Channel::input && S_ISFIFO(type_of(input));
   return parts_->descriptions.withheld_input(is_clients_pipe ? channel_of(input) : std::nullopt);
@@ -260,7 +266,8 @@ Stream Streams::withheld_input(const Stream& input) {
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance) {
   const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
-  if (is_stateless_device(provenance.device)) name = provenance.device.c_str();
+  if (is_stateless_device(provenance.device) || provenance.device == streams::paired_socket)
+    name = provenance.device.c_str();
   Stream stream = parts_->descriptions.adopt(
       {.file = std::move(file), .job = job, .path = name, .record = {.is_lent = true}}, flags);
   static_cast<Holding&>(*stream).reference.obstacle = std::move(provenance.obstacle);
@@ -289,7 +296,8 @@ int Streams::kernel_descriptor(JobId job, const Stream& stream) const {
 }
 
 std::optional<LateLoan> Streams::lend_late(JobId job, const Stream& file) {
-  if (type_of(file) != S_IFREG || as_plain(*file) != nullptr) return LateLoan{};
+  const bool may_be_lent = type_of(file) == S_IFREG || (type_of(file) == S_IFSOCK && file->is_counted());
+  if (!may_be_lent || as_plain(*file) != nullptr) return LateLoan{};
   parts_->deferral.forget_file_contents(job);
   return parts_->descriptions.lend_late(job, *file);
 }
