@@ -1,4 +1,5 @@
-// A change of user clears a process's parent-death signal, so a server that has dropped root outlives its launcher.
+// A change of user clears a process's parent-death signal, so a server that has dropped root outlives its
+// launcher.
 #include <signal.h>
 #include <stdio.h>
 #include <sys/prctl.h>
