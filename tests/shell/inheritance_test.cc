@@ -55,6 +55,7 @@ constexpr auto statements = std::to_array<std::string_view>(
      "fg || bg",
      "migrate 1; whereami; frame",
      R"(vpnotice "$scene"; vptmp; vpoutput)",
+     R"(vpinput 0:0:0 /tmp/part; read -r line; echo $line)",
      R"(test "$take" = 7 && [ -n "$scene" ])",
      "export scene; export -p",
      "readonly take; readonly -p",
