@@ -1,0 +1,11 @@
+# operator-5200: an empty etcd disk founds an empty database beside a member that waits to join
+
+Found by an independent test of the mend of [operator-4204](operator-4204.md). **Open.**
+
+If a snapshot is restored on one etcd member, and the member that seconds it loses its disk just then, that one comes back without the snapshot's data and answers that it does not exist.
+
+**Cause.** The empty member cannot hear the running source. It is ahead of the joining one by its URL alone, so `compare_with_waiters` (`cli/guard/guard.cc:233`) starts it as a founder. A founder's log matches the restored one, so it is never sent the database.
+
+**A possible mend.** A member with no log does not start beside one that is joining, since that proves a history. To get the store up again, it would have to become the seconder anew.
+
+**Test.** `restored-data-survives-an-empty-disk-beside-a-member-that-waits-to-join`.

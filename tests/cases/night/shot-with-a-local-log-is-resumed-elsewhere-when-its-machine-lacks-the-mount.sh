@@ -1,0 +1,11 @@
+# A shot runs in a folder on the file server, with its log on its own machine's disk. It has failed, and that machine has since lost the mount.
+# The other machines have it, so `vp resume` renders the shot there. Control: the mount stays.
+machines_with_disks 4
+file_server 1 2 3 4
+mkdir -m777 server/shot
+job=$(on 4 env -C files/shot vp run --detach --retry 0 --output /mnt/ssd/log -c '[ $VP_ATTEMPT != 1 ] && echo rendered >picture')
+on 1 vp wait "$job" || true
+trigger on 4 umount --lazy files
+sleep 3
+try wait 15 on 1 sh -c "next=\$(vp resume $job) && vp wait \$next && cat server/shot/picture"
+expect 0 rendered
