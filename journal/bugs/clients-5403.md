@@ -1,0 +1,9 @@
+# clients-5403: a need that only wrote to the socket on its stdin is not retried
+
+Found by an independent test of the fixes to the clients. **Open.**
+
+A `need --retry` that has only written to the socket pair on its stdin, or asked for one of its options, is not tried again, and the job fails.
+
+**Cause.** The home counts writes as use (`src/streams/home/homes.cc:454`), and any loan too (`src/streams/holder/descriptions.cc:218`).
+
+**Test.** `need-that-only-wrote-to-the-socket-on-its-stdin-is-retried`.
