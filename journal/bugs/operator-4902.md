@@ -6,6 +6,7 @@
 
 **Cause.** The script may leave only while its job has no anchor there. That is so for a few milliseconds between two frames, and `Drain::step` (`balance/drain.cc`) is not woken by an anchor's end.
 
-**Fix.** Only a process that was there when the drain began holds its job back. What a later one makes is part of [operator-4500](operator-4500.md).
+**Tried, and undone.** Only a process that was there when the drain began held its job back. That parted a held script from its next frame ([operator-5208](operator-5208.md)), and a failed job is worse than a long wait.
+A mend must move the script between two frames, or have it fork on another node.
 
-**Test.** `drain-that-waits-ends-with-the-running-frame-of-a-forking-shot`.
+**Open.** `drain-that-waits-ends-with-the-running-frame-of-a-forking-shot`.

@@ -43,7 +43,6 @@ void Drain::follow_view() {
     refusals_.clear();
     awaited_.clear();
     companions_.clear();
-    elders_.reset();
     is_alone_ = false;
     return;
   }
@@ -105,11 +104,10 @@ DrainProgress Drain::move_processes() {
   return progress;
 }
 
-// One that was born during the drain holds nobody, or a parent would stay for each next child.
 std::map<JobId, Pid> Drain::anchors_among(const std::vector<Resident>& residents) const {
   std::map<JobId, Pid> anchors;
   for (const Resident& resident : residents) {
-    if (!resident.is_anchor || !elders_->contains(resident.pid)) continue;
+    if (!resident.is_anchor) continue;
     Pid& anchor = anchors.try_emplace(resident.job, resident.pid).first->second;
     if (!is_stuck(anchor)) anchor = resident.pid;
   }
@@ -129,10 +127,6 @@ std::set<JobId> Drain::stuck_jobs_among(const std::vector<Resident>& residents) 
 // A job that is stuck may begin processes for ever, so those are tried but not waited for.
 Drain::Listing Drain::list_residents() {
   const std::vector<Resident> residents = residents_.all();
-  if (!elders_) {
-    elders_.emplace();
-    for (const Resident& resident : residents) elders_->insert(resident.pid);
-  }
   const std::map<JobId, Pid> anchors = anchors_among(residents);
   const std::set<JobId> stuck_jobs = stuck_jobs_among(residents);
   Listing listing;

@@ -89,10 +89,9 @@ class Drain {
   std::vector<Pid> queue_;
   std::set<Pid> moving_;
   std::map<Pid, Refusal> refusals_;
-  std::vector<Pid> awaited_;             // At the last listing, in order.
-  std::set<Pid> companions_;             // They have stayed for an anchor, and should keep to its machine.
-  std::optional<std::set<Pid>> elders_;  // Those of the first listing.
-  bool is_alone_ = false;                // No other node could take work, at the last step.
+  std::vector<Pid> awaited_;  // At the last listing, in order.
+  std::set<Pid> companions_;  // They have stayed for an anchor, and should keep to its machine.
+  bool is_alone_ = false;     // No other node could take work, at the last step.
   bool starting_moves_ = false;
   NodeId destination_ = no_node;
   int left_for_destination_ = 0;

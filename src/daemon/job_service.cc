@@ -558,9 +558,10 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
   // Its machine may start its daemon before it mounts the servers, and no other's mount would serve.
   const bool has_own_paths = object_to_paths(request.launch, host_, /*is_from_afar=*/true).has_value();
-  const NodeId bound_to = is_from_afar ? at_home : has_own_paths && takes_work() ? roster.here() : no_node;
+  const NodeId bound_to = is_from_afar || !takes_work() ? at_home : roster.here();
   for (const std::string& mount : plan->homes_mounts) {
-    if (bound_to == no_node || mounts_ == nullptr || mounts_->may_be_on(bound_to, mount)) continue;
+    if (!has_own_paths || bound_to == no_node || mounts_ == nullptr || mounts_->may_be_on(bound_to, mount))
+      continue;
     if (mounts::is_at_or_below(physical_directory(request.launch), mount)) {
       return tl::unexpected(Reruns::Refusal{
           Error::refused, fmt::format("its directory is on {}, which its machine has not mounted", mount),

@@ -198,7 +198,7 @@ struct StandardDevices::State {
   std::optional<termios> original, wanted;       // Set once the job has changed the modes.
   bool is_changed = false;                       // The terminal has the modes that are wanted.
   bool is_told_to_end = false;
-  bool has_moved_input = false;  // By a read or a seek of the job's.
+  bool has_moved_input = false;  // By a read, write or seek of the job's.
   std::optional<boost::asio::steady_timer> read_timer;
 };
 
@@ -257,6 +257,7 @@ std::size_t StandardDevices::unread(Channel channel) {
 
 OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view data) {
   auto& device = state_->device(channel);
+  state_->has_moved_input |= channel == Channel::input;
   OrErrno<std::size_t> count;
   if (device.file != nullptr || device.may_block) {
     auto call = [bytes = std::string(data), file = device.file, held = device.shared]() mutable {
@@ -343,6 +344,8 @@ OrErrno<std::string> StandardDevices::look(const FileCall& call) { return state_
 std::optional<streams::Answer> StandardDevices::perform(const streams::ClientRequest& request) {
   auto& device = state_->device(request.channel);
   const auto* call = std::get_if<FileCall>(&request.operation);
+  state_->has_moved_input |= request.channel == Channel::input && call == nullptr &&
+                             !std::holds_alternative<streams::Lock>(request.operation);
   const bool describes = call != nullptr && call->kind == FileCall::Kind::describe && request.opening == 0;
   const auto bytes = state_->ask(device, describes ? "status" : change,
                                  [request, file = device.file] { return encode(file->perform(request)); });

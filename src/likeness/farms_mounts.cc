@@ -96,7 +96,9 @@ std::string_view FarmsMounts::common_mount_of(std::string_view path) const {
 bool FarmsMounts::may_be_on(NodeId node, const std::string& mount) const {
   if (told_ != roster_.self()) return true;
   const auto report = reports_.find(roster_.incarnation_of(node));
-  return report != reports_.end() && report->second.contains(mount);
+  return report != reports_.end() &&
+         std::ranges::any_of(report->second,
+                             std::bind_front(mounts::is_at_or_below, std::string_view(mount)));
 }
 
 // A keeper that takes no work is sent no list.

@@ -151,9 +151,10 @@ void watch_side_streams(const Subject& need, const Deed& deed, std::vector<std::
 
 bool is_nameless(const OpenFileStatus& file) { return file.file.links == 0 || mounts::is_removed(file.path); }
 
-// Through a proxy, a file in memory cannot be opened anew, nor a removed one executed.
+// Through a proxy, a file in memory cannot be opened anew, nor a removed one executed or linked.
 bool needs_real_descriptor(const OpenFileStatus& file) {
-  return is_nameless(file) && (file.path.starts_with("/memfd:") || (file.file.mode & S_IXUSR) != 0);
+  return is_nameless(file) && (file.path.starts_with("/memfd:") || (file.file.mode & S_IXUSR) != 0 ||
+                               (file.flags & O_ACCMODE) != O_RDONLY);
 }
 
 // Its use cannot be seen, since no proxy can stand for all that a socket does.

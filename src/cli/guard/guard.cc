@@ -226,6 +226,9 @@ Next compare_with_waiters(const Round& round, const SavedLogEnd& memory) {
   if (std::ranges::any_of(others, &Other::waits_restored) &&
       std::ranges::any_of(others, &Other::waits_with_no_log))
     return Next::wait;
+  // One that joins has heard of a history, which may have begun with a restore.
+  const auto joins = [](const Other& other) { return other.standing.is_joining; };
+  if (log.member == 0 && std::ranges::any_of(others, joins)) return Next::wait;
   if (ours.position.index != 0 && !memory.has_lead(log)) memory.set_lead(true);
   if (!has_company(round)) return Next::wait;
   await_being_asked(roll, others);

@@ -206,6 +206,8 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
     std::optional<LateLoan> loan = LateLoan{};
     if (visit.takes_descriptor) loan = services_->streams.lend_late(self_->job().id, stream);
     if (!loan) return {};
+    if (visit.takes_descriptor && stream->is_counted_everywhere())
+      note_use_of(stream);  // We will see no more of it.
     return {"the descriptor came here only after it had started", loan->descriptor, loan->is_far_log};
   }
   visit_ = std::make_shared<Visit>(Visit{.is_under_way = true});
