@@ -50,6 +50,16 @@ Later 949b455b and efe2316a took turns likewise, on another machine.
 
 Then 949b455b and a8e412b2. Ctrl-C's median went from 21.4 to 21.8 ms, and launch from 72.6 to 74.0 ms. The worst stop in the middle of a launch rose from 33–43 to 52–77 ms.
 
+Last, 949b455b and 69746117.
+
+| | 949b455b | With the mends |
+|---|---|---|
+| Ctrl-C, median of each run | 19.6, 20.0, 21.5 ms | 22.1, 21.5, 22.1 ms |
+| Ctrl-C, worst | 25.6 ms | 27.4 ms |
+| Ctrl-C in the middle of a launch, worst | 49 ms | 74 ms |
+| Launch, middle run | 70 ms | 76 ms |
+| Processor time, middle run | 349 s | 387 s |
+
 No mend was timed alone.
 
 ## The promise check

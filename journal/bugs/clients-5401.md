@@ -6,4 +6,6 @@ A `need -o` that takes a record lock on a file opened with `3>depth`, and then w
 
 **Cause.** `StandIn::act(VisitHome)` (`src/native/host/calls.cc:207`) lends the real descriptor and notes no use. On a farm only the calls of `take_log_back` happen to count, and an OFD lock skips those (`src/native/calls/file_locks.cc:262`).
 
+**Fix.** The loan of a side file's real descriptor counts as its use. So a frame that only takes a record lock on one is rendered again, on one machine too: [clients-4801](clients-4801.md).
+
 **Test.** `side-output-under-a-record-lock-survives-a-resume`.

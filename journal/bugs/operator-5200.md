@@ -6,6 +6,6 @@ If a snapshot is restored on one etcd member, and the member that seconds it los
 
 **Cause.** The empty member cannot hear the running source. It is ahead of the joining one by its URL alone, so `compare_with_waiters` (`cli/guard/guard.cc:233`) starts it as a founder. A founder's log matches the restored one, so it is never sent the database.
 
-**A possible mend.** A member with no log does not start beside one that is joining, since that proves a history. To get the store up again, it would have to become the seconder anew.
+**Fix.** A member with no log does not start beside one that is joining, and the store then waits for the operator. That alone changed nothing, since a member that had begun to join still told the others its old standing. It now reads its disk again.
 
 **Test.** `restored-data-survives-an-empty-disk-beside-a-member-that-waits-to-join`.

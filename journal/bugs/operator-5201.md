@@ -6,6 +6,6 @@ A job that was given a file on its machine's own disk cannot be resumed once its
 
 **Cause.** `FarmsMounts::may_be_on` (`likeness/farms_mounts.cc:99`) wants the very same mount point in the machine's report. By reading, an automounter's folder that nobody has entered is in no report either.
 
-**A possible mend.** Accept a reported mount at or above the old one, as `is_listed` does, and count an automounter's folder as mounted.
+**Fix.** A reported mount at or above the old one will do.
 
 **Test.** `tied-shot-is-resumed-after-its-folder-has-moved-to-a-wider-mount`.

@@ -6,6 +6,6 @@ If a job's `--output` is on its machine's own disk and that machine has lost the
 
 **Cause.** `JobService::run_again` (`daemon/job_service.cc:561`) takes `at_home` for a binding, though a job whose only tie is its log goes on elsewhere.
 
-**A possible mend.** Set `bound_to` only if `has_own_paths`, on both branches.
+**Fix.** Only a job that was given its machine's own files waits for that machine's mounts.
 
 **Test.** `shot-with-a-local-log-is-resumed-elsewhere-when-its-machine-lacks-the-mount`.

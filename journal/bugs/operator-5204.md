@@ -6,6 +6,6 @@ With `vp run --retry 1 patch <>file`, if the lost attempt only wrote to its stdi
 
 **Cause.** `StandardDevices::rewind_input` (`files/standard_devices.cc:303`) goes back only after a read or a seek.
 
-**A possible mend.** Set `has_moved_input` for a write to stdin too, in `write` and `perform`.
+**Fix.** A write to stdin counts as a move.
 
 **Test.** `retried-job-goes-back-in-a-stdin-that-it-has-written`.

@@ -6,6 +6,6 @@ Found by an independent test of the mend of [operator-4902](operator-4902.md). *
 
 **Cause.** `Drain::anchors_among` (`balance/drain.cc:112`) lets no process that was born during the drain hold its job, though it was born there only because the drain held its parent.
 
-**A possible mend.** Let late anchors hold too, and move a held script at the moment when its last anchor ends, or have it fork on another node. Undoing `elders_` trades this for a longer wait.
+**Fix.** The mend of [operator-4902](operator-4902.md) was undone.
 
 **Test.** `drain-does-not-fail-a-script-that-it-has-held-for-an-earlier-frame`.

@@ -247,6 +247,7 @@ bool is_cut_off_founder(const Round& round) {
 Outcome<Next> seek_proof(const Round& round, const SavedLogEnd& memory) {
   const auto& [member, log, ours, others, roll] = round;
   if (auto begun = join_restored_members(member, log, others); !begun) return net::failure(begun.error());
+  if (member.is_joining() && !ours.is_joining) return Next::read_disk_again;  // The others must hear of it.
   if (is_cut_off_founder(round)) return member.remove_data().map([] { return Next::read_disk_again; });
   if (std::ranges::none_of(others, &Other::waits)) {
     if (can_use_lead(round, memory)) return Next::start;

@@ -16,6 +16,9 @@ bool can_be_handed_over(const Reference& file) {
   return file.type == S_IFREG && file.writable && !file.is_locked && file.failure == 0;
 }
 
+// A side file's use is noted where it is made, so its home may move.
+bool is_counted_at_home(const Holding& file) { return file.is_counted() && !file.is_counted_everywhere(); }
+
 }  // namespace
 
 struct SoleHolders::Want {
@@ -45,7 +48,7 @@ SoleHolders::SoleHolders(Roster& roster, Timers& timers, Post& post, Homes& home
 }
 
 void SoleHolders::note_far_write(Holding& file, bool is_by_frame) {
-  if (!can_be_handed_over(file.reference) || file.is_counted()) return;
+  if (!can_be_handed_over(file.reference) || is_counted_at_home(file)) return;
   WishForHome& wish = file.wish;
   const Instant now = timers_.now();
   if (wish.writes == 0) wish.first_write = now;
@@ -57,7 +60,7 @@ void SoleHolders::note_far_write(Holding& file, bool is_by_frame) {
 // A file that is read may be removed at its home, where only NFS's renaming keeps it for its readers.
 bool SoleHolders::fetch(Holding& file, bool is_for_frame) {
   const Reference& reference = file.reference;
-  if (!can_be_handed_over(reference) || reference.readable || file.is_counted()) return false;
+  if (!can_be_handed_over(reference) || reference.readable || is_counted_at_home(file)) return false;
   const auto home = homes_.find(reference.end.stream);
   std::optional<Instant>& until = file.wish.awaited_until;
   if (!until && home == nullptr) {
