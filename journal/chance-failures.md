@@ -39,6 +39,7 @@ We first blamed the slow waking of idle virtual processors. Loops that kept them
 
 `nfs-like` waits 100 ms before it refuses a lock, since FUSE reports late that a file with a `flock` was closed. SQLite asks for its write lock while it holds a read lock, and gives that up when it is refused.
 So each of the 120 commits waited for a rival that real NFS would have refused at once. With the option `prompt_locks`, the job takes 5 to 8 s. Its limit and its work are as before.
+The case in WAL mode had timed out on a loaded machine too, and has the same option.
 
 ## Margins
 
@@ -88,4 +89,4 @@ The two programs make about 146,000 calls of `mprotect`, and each stops for the 
 
 So the time goes into waking the other side's core. Both cases now keep to one core, with the same work and limits. With `protect` reading the mappings at each call again, both still fail.
 
-A user on such a machine does meet the slower figure. A filter that traps only the addresses of the shared mappings would end that, and was not built.
+A user on such a machine does meet the slower figure, so the cases as they were are kept as [chance-4604](bugs/chance-4604.md).

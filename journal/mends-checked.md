@@ -81,3 +81,16 @@ Most came from a rule that was made stricter, and then caught ordinary work too.
 ## The promise check at cab8b7c3
 
 An independent tester ran it on 14 nodes and four cores. Seed 30001 was void, since it starved those cores. Seeds 30002 and 30003, with fewer clients and kinds of fault, were valid and broke no promise.
+
+## The promise check at 7cfc0443
+
+An independent tester ran it on 12 nodes. It did not pass.
+
+| Seed | Rig | Result |
+|---|---|---|
+| 530011, 530012 | Three cores each | Void, since they starved |
+| 530013 | Separate machines, 78 faults, 4,758 jobs | P113 broke: [promises-5300](bugs/promises-5300.md). Five logs and a torrent were late on full cores (P13, P18). An append gave `EIO` at a crash (P106), probably [promises-1](bugs/promises-1.md). A `vpd-will` died of SIGHUP as a cut healed (P51). A file had 1,800 whole lines, though its writer's last report said 1,760 (P20, P107), which we take for a false alarm |
+| 530014 | One machine, 57 faults, 1,695 jobs | `vp usage` left out an attempt that was lost, and not `exact` (P182). Two drains with a deadline of 3 s took 10 and 14 s, mostly removing ended jobs' folders (P177) |
+| 530015 | Separate machines, no faults | P113 broke again |
+
+Only P113 was reproduced.

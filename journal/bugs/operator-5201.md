@@ -6,6 +6,6 @@ A job that was given a file on its machine's own disk cannot be resumed once its
 
 **Cause.** `FarmsMounts::may_be_on` (`likeness/farms_mounts.cc:99`) wants the very same mount point in the machine's report. By reading, an automounter's folder that nobody has entered is in no report either.
 
-**Fix.** A reported mount at or above the old one will do.
+**Fix.** A reported mount at or above the old one will do. So will a folder that the coordinator's own machine leaves to an automounter, since an idle one is in no report. That part has only a unit test.
 
 **Test.** `tied-shot-is-resumed-after-its-folder-has-moved-to-a-wider-mount`.

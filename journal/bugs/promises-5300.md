@@ -7,4 +7,4 @@ That happened once in 844 under seed 530013, and once in 3,168 under seed 530015
 
 **Cause.** Not found.
 
-**Test.** The check's client `late_writes`, named 30 times in `--only`. No case fails in every run yet.
+**Open.** `write-fails-once-a-far-program-that-read-is-collected` failed one run in five. The check's client `late_writes`, named 30 times in `--only`, shows it too.

@@ -35,6 +35,11 @@ bool lacks_mount(const std::vector<Mount>& all, std::string_view path) {
   return holder == nullptr || (!holder->is_served() && holder->type != "autofs");
 }
 
+bool is_automounters_folder(const std::vector<Mount>& all, std::string_view path) {
+  return std::ranges::any_of(
+      all, [&](const Mount& mount) { return mount.type == "autofs" && mount.path == path; });
+}
+
 struct FarmsMounts::Report {
   static constexpr std::string_view name = "MachinesMounts";
   std::set<std::string> paths;
@@ -94,7 +99,7 @@ std::string_view FarmsMounts::common_mount_of(std::string_view path) const {
 }
 
 bool FarmsMounts::may_be_on(NodeId node, const std::string& mount) const {
-  if (told_ != roster_.self()) return true;
+  if (told_ != roster_.self() || is_automounters_folder(own_, mount)) return true;
   const auto report = reports_.find(roster_.incarnation_of(node));
   return report != reports_.end() &&
          std::ranges::any_of(report->second,

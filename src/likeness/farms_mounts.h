@@ -19,6 +19,9 @@ std::set<std::string> shared_mount_points(const std::vector<mounts::Mount>& all,
 // Whether the path is neither on a shared mount nor left to an automounter.
 bool lacks_mount(const std::vector<mounts::Mount>& all, std::string_view path);
 
+// Nothing need be mounted in such a folder until it is used.
+bool is_automounters_folder(const std::vector<mounts::Mount>& all, std::string_view path);
+
 class FarmsMounts {
  public:
   FarmsMounts(Roster& roster, Timers& timers, Post& post);
@@ -34,7 +37,8 @@ class FarmsMounts {
   bool is_anywhere(const std::string& mount) const {
     return farms_.contains(mount) || !lacks_mount(own_, mount);
   }
-  // False only if this node keeps the list, and that one has not said that it has the mount.
+  // False only if this node keeps the list, and that one has not said that it has the mount. We take it to
+  // have our automounters.
   bool may_be_on(NodeId node, const std::string& mount) const;
   // Whether the nodes that lack it have been told of one that takes work and has it.
   bool is_listed(std::string_view mount) const;

@@ -16,5 +16,13 @@ TEST(FarmsMounts, OnlyMountsThatJobsMayShareAreReported) {
             (std::set<std::string>{"/home", "/shows", "/tools"}));
 }
 
+TEST(FarmsMounts, AnIdleAutomounterIsKnownThoughItIsNotReported) {
+  const std::vector<mounts::Mount> all{
+      {.path = "/", .type = "ext4"}, {.path = "/shows", .type = "nfs4"}, {.path = "/home", .type = "autofs"}};
+  EXPECT_FALSE(shared_mount_points(all, {}, ties::Places::of_farm()).contains("/home"));
+  EXPECT_TRUE(is_automounters_folder(all, "/home"));
+  EXPECT_FALSE(is_automounters_folder(all, "/shows"));
+}
+
 }  // namespace
 }  // namespace vproc::likeness
