@@ -22,9 +22,11 @@ On e7b3fb77 it passed once more, with seed 41, 51 listings and no node declared 
 |---|---|
 | `no_healthy_node_dies`, 16 cases | About 190 s in, after two coordinators had crashed, daemons logged waits of up to 6.4 s for a processor, and etcd's syncs took over a second. The load average ended at 257 |
 | `only_struck_nodes_are_blamed`, 11 | Those that we read named the same nodes |
-| `jobs_end_with_their_status`, 9 | Jobs whose clients were killed ended by SIGKILL, and not by SIGHUP. The four that were printed came in the first 10 s, while the other 780,000 processes were being started |
+| `jobs_end_with_their_status`, 9 | Jobs whose clients were killed ended by SIGKILL, and not by SIGHUP. That was our mistake: the campaign ran under `nohup`, so its jobs rightly ignored SIGHUP |
 
 We did not record how much time the host took from this virtual machine, which has at times been a quarter. So we cannot say whether the host or a mend since seed 915872798 is to blame.
+
+The same seed on 919837da made 561 faults, and no healthy node died. The host took 6% on average. Only the check that `nohup` spoils failed.
 
 ## What they cost the main job
 

@@ -146,8 +146,9 @@ Status Leases::on_dying(Vproc& tenant, Status status) {
     if (lease != tenancy.leases.end()) end(id, lease->holder, {status});
   }
   // It may be the first to know its need's fate, as when it has read a stdin that was withheld.
-  if (!tenancy.leases.empty() && tenancy.leases.front().fate) {
-    const Lease lease = tenancy.leases.front();
+  const std::vector<Lease>& leases = Kernel::tenancy_of(tenant)->leases;  // `end` replaces the tenancy.
+  if (!leases.empty() && leases.front().fate) {
+    const Lease lease = leases.front();
     const Vproc* holder = kernel_.find(lease.holder);
     if (holder == nullptr || (Kernel::tenancy_of(*holder) != nullptr && !fate_of(*holder)))
       end(id, lease.holder, {*lease.fate, 0, *lease.time_left});
