@@ -9,3 +9,5 @@ If a snapshot is restored on one etcd member, and the member that seconds it los
 **Fix.** A member with no log does not start beside one that is joining, and the store then waits for the operator. That alone changed nothing, since a member that had begun to join still told the others its old standing. It now reads its disk again.
 
 **Test.** `restored-data-survives-an-empty-disk-beside-a-member-that-waits-to-join`.
+
+**Still open.** No data is lost now, but the store should come back by itself, and only waits. That case accepts the wait, and no case asks for more yet.
