@@ -153,11 +153,9 @@ Status Leases::on_dying(Vproc& tenant, Status status) {
     if (holder == nullptr || (Kernel::tenancy_of(*holder) != nullptr && !fate_of(*holder)))
       end(id, lease.holder, {*lease.fate, 0, *lease.time_left});
   }
-  if (lease_of(tenant, tenant.pid()) == nullptr) {
-    if (status.kind == Status::Kind::killed && Kernel::has_living_children(tenant))
-      abandon_descendants(id, tenant);
-    return status;
-  }
+  if (status.kind == Status::Kind::killed && Kernel::has_living_children(tenant))
+    abandon_descendants(id, tenant);
+  if (lease_of(tenant, tenant.pid()) == nullptr) return status;
   status = fate_of(tenant).value_or(status);
   if (const Hold* hold = holds_.find(id); hold != nullptr && status == Status::out_of_memory())
     tenant.add_usage({.outgrown = hold->amount.memory});
