@@ -65,10 +65,13 @@ void ParkingLot::leave_room(Vproc& process) {
 }
 
 void ParkingLot::on_woken(Vproc& process) {
-  const SignalMask fatal = process.pending() & kernel_.pproc_of(process).fatal_signals();
+  const Pid holder = Kernel::parked_as(process)->holder();
+  // One's end is the end of all. So a signal that the holder has not had too waits until the need goes on.
+  const Vproc* first = kernel_.find(holder);
+  const SignalMask shared = process.pending() & (first != nullptr ? first->pending() : 0);
+  const SignalMask fatal = shared & kernel_.pproc_of(process).fatal_signals();
   if (fatal != 0 && !Kernel::is_stopped(process))
     return process.exit(Status::killed(std::countr_zero(fatal) + 1));
-  const Pid holder = Kernel::parked_as(process)->holder();
   if (holder == process.pid()) {
     stays_.try_emplace(holder);
   } else {
