@@ -158,7 +158,8 @@ void SignalGate::deliver() {
 std::optional<SignalInfo> SignalGate::take_next(const procfs::ThreadStatus& status) {
   RemoteVproc& self = process_.self();
   // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.
-  const SignalMask wanted = ~status.pending_for_process | bit_of(SIGCHLD);
+  SignalMask wanted = ~status.pending_for_process | bit_of(SIGCHLD);
+  if (sigcont_ && is_fence_unreported()) wanted &= ~bit_of(SIGCONT);
   const SignalMask masked =
       state_.handlers.empty() ? 0 : status.blocked & ~state_.handlers.front().blocked & ~bit_of(SIGCHLD);
   state_.is_next_masked = false;
@@ -355,12 +356,38 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   const bool cancels_a_stop = info.signal == SIGCONT && std::ranges::any_of(process_.threads(), awaits_stop);
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
   if ((status.caught & bit) != 0) catch_up_for(info);
-  siginfo_t packed = pack_signal(info, SI_USER);
-  // Over the user's limit on queued signals, it can still go without its sender.
-  if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.signal, &packed) != 0)
-    kill(process_.real_pid(), info.signal);
+  const siginfo_t packed = pack_signal(info, SI_USER);
+  queue_in_kernel(packed);
+  if (info.signal == SIGCONT) sigcont_ = packed;
+  if ((stop_signals & bit) != 0) sigcont_.reset();
   if (!blocked) state_.sent = info.signal;
   restart_wait();
+}
+
+// Over the user's limit on queued signals, it can still go without its sender.
+void SignalGate::queue_in_kernel(const siginfo_t& info) const {
+  if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.si_signo, &info) != 0)
+    kill(process_.real_pid(), info.si_signo);
+}
+
+// A thread takes a signal and stops in one step, so it cannot be missed between the two looks.
+bool SignalGate::is_fence_unreported(const Thread* but) const {
+  return std::ranges::any_of(process_.threads(), [but](const auto& thread) {
+    if (thread.get() == but) return false;
+    const procfs::ThreadStatus status = procfs::status(thread->tracee.tid());
+    if (status.state == 'Z' || status.state == 'X') return false;
+    return (status.pending_for_thread & bit_of(SIGSTOP)) != 0 ||
+           thread->tracee.signal_info().si_signo == SIGSTOP;
+  });
+}
+
+// A thread that took the SIGCONT before the fence came reports that before its SIGSTOP. So only the last
+// SIGSTOP proves that none did.
+void SignalGate::restore_sigcont(const Thread& stopped) {
+  if (!sigcont_ || is_fence_unreported(&stopped)) return;
+  const procfs::ThreadStatus status = procfs::status(stopped.tracee.tid());
+  constexpr SignalMask in_its_place = stop_signals | bit_of(SIGSTOP) | bit_of(SIGCONT);
+  if ((status.pending_for_process & in_its_place) == 0) queue_in_kernel(*sigcont_);
 }
 
 SignalInfo SignalGate::from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const {
@@ -390,7 +417,10 @@ int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uin
 }
 
 int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
-  if (info.signal != 0 && (stop_signals & bit_of(info.signal)) != 0) are_stops_undone_ = false;
+  if (info.signal != 0 && (stop_signals & bit_of(info.signal)) != 0) {
+    are_stops_undone_ = false;
+    sigcont_.reset();
+  }
   catch_up_for(info);
   siginfo_t packed = pack_signal(info, SI_TKILL);
   return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), info.signal, &packed) == 0
@@ -400,8 +430,13 @@ int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
 
 SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   siginfo_t info = thread.tracee.signal_info();
+  if (signal == SIGSTOP && may_be_fences(info, process_)) {
+    restore_sigcont(thread);
+    return Fate::dropped;
+  }
+  if (signal == SIGCONT || default_action(signal) == DefaultAction::stop) sigcont_.reset();
   // Whoever has stopped it by a real PID will continue it so, which only the kernel can see.
-  if (signal == SIGSTOP) return may_be_fences(info, process_) ? Fate::dropped : Fate::left_to_kernel;
+  if (signal == SIGSTOP) return Fate::left_to_kernel;
   // From the terminal that we share with an embedded node, which passes it on to the job itself.
   if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP))
     return Fate::dropped;
@@ -465,6 +500,7 @@ void SignalGate::on_handler_returned(const Thread& thread) {
 
 void SignalGate::on_taken(siginfo_t& info) {
   if (info.si_signo == state_.sent) state_.sent = 0;
+  if (info.si_signo == SIGCONT || default_action(info.si_signo) == DefaultAction::stop) sigcont_.reset();
   if (info.si_signo == SIGINT) process_.accounts.has_unseen_interrupt = false;
   unpack(info);
 }
@@ -499,6 +535,7 @@ void SignalGate::discard(int signal) {
   maybe_ignored |= bit_of(signal);
   while (const auto info = process_.self().take_signal_in(bit_of(signal))) note_taken_from_core(*info);
   if (state_.sent == signal) state_.sent = 0;
+  if (signal == SIGCONT) sigcont_.reset();
 }
 
 // By its turn, the program may have stopped ignoring one that came while it did.
@@ -531,6 +568,11 @@ void SignalGate::carry_on(const State& state) {
   state_ = state;
   std::erase_if(state_.handlers, [](const Handler& handler) { return !is_signal(handler.signal); });
   if (state_.sent > max_signal) state_.sent = 0;
+  if (process_.is_running()) {
+    for (const siginfo_t& info : process_.threads().front()->tracee.pending_signals(true)) {
+      if (info.si_signo == SIGCONT && is_packed(info)) sigcont_ = info;  // It may have come with a move.
+    }
+  }
   if (!state_.handlers.empty() && process_.is_running())
     used_before_handler_ = time_used_for(process_, state_);
   restart_wait();

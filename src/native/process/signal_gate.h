@@ -106,6 +106,9 @@ class SignalGate {
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
   void note_taken_from_core(const SignalInfo& info) const;
   void unpack(siginfo_t& info) const;
+  void queue_in_kernel(const siginfo_t& info) const;
+  bool is_fence_unreported(const Thread* but = nullptr) const;
+  void restore_sigcont(const Thread& stopped);
 
   Process& process_;
   State state_;
@@ -116,6 +119,8 @@ class SignalGate {
   Duration used_before_handler_{};
   // A SIGCONT has come since the last stop signal that we sent, which a thread may have taken just before it.
   bool are_stops_undone_ = false;
+  // The one that we gave the kernel, and that the program has not taken. The fence's SIGSTOP discards it.
+  std::optional<siginfo_t> sigcont_;
 };
 
 }  // namespace vproc::native
