@@ -142,8 +142,8 @@ class Thread {
 
   Process& process_;
   std::optional<Stop> unhandled_;
-  long last_call_ =
-      Registers::no_call;  // That we have handled. Its registers do not name one that we answered.
+  // The last that we handled. Its registers no longer name a call that we answered ourselves.
+  long last_call_ = Registers::no_call;
   bool parked_ = false;
   bool is_watched_ = false;                    // It stops at each call.
   bool has_news_ = false;                      // Its last call's result may be an effect of that signal.
