@@ -31,9 +31,15 @@ bool was_overtaken(const Resident& process, Status end) {
          (process.pending() & bit_of(end.code)) != 0;
 }
 
+// A lost child seems to have died of SIGKILL, which a wrapper such as `timeout` passes on by raising it.
+bool has_raised_sigkill(const Resident& process) {
+  return process.was_killed_by_process && !process.pv.was_told_to_end;
+}
+
 // One that is killed has been given up by whoever did that, together with its needs.
 Loss loss_passed_on_by(const Resident& process) {
   const Status death = *process.state.death();
+  if (death == Status::killed(SIGKILL) && has_raised_sigkill(process)) return process.pv.heard_loss;
   return death == Status::exited(0) || death.kind == Status::Kind::killed ? Loss::none
                                                                           : process.pv.heard_loss;
 }
