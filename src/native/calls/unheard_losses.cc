@@ -23,7 +23,7 @@ struct BashJob {
   std::int32_t group, state, flags;
 };
 struct BashMember {
-  Address next;  // They form a ring.
+  Address next;  // A pipeline's form a ring.
   std::uint32_t pid;
 };
 
@@ -32,29 +32,42 @@ struct BashMember {
 constexpr std::size_t place_of_mark = offsetof(__jmp_buf_tag, __mask_was_saved);
 constexpr int has_not_waited = 2;
 
-bool has_member(const Tracee& bash, const BashJob& job, Pid child) {
-  constexpr int longest_pipeline = 1024;
-  Address at = job.first_member;
-  for (int seen = 0; seen < longest_pipeline; ++seen) {
+// No value if it cannot be told.
+std::optional<bool> has_member(const Tracee& bash, std::optional<Address> first, Pid child) {
+  constexpr int most_members = 1024;
+  if (!first) return std::nullopt;
+  Address at = *first;
+  for (int seen = 0; seen < most_members; ++seen) {
+    if (at == 0 || (seen != 0 && at == *first)) return false;
     const auto member = bash.load<BashMember>(at);
-    if (member && member->pid == child.number) return true;
-    if (!member || member->next == job.first_member) break;
+    if (!member) break;
+    if (member->pid == child.number) return true;
     at = member->next;
   }
-  return false;
+  return std::nullopt;
 }
 
+// Outside its table of jobs, bash keeps a command substitution with the pipeline that it is starting, and
+// process substitutions in a list.
+bool is_no_substitution(const Tracee& bash, const Exports& exports, Pid child) {
+  return std::ranges::all_of(std::array{"the_pipeline", "procsubs"}, [&](std::string_view list) {
+    return has_member(bash, bash.load<Address>(exports.find(list)), child) == false;
+  });
+}
+
+// A child of which bash has no record has been disowned, or was started before bash was executed.
 bool is_background_job(const Tracee& bash, const Exports& exports, Pid child) {
   const auto counts = bash.load<BashJobCounts>(exports.find("js"));
   const auto table = bash.load<Address>(exports.find("jobs"));
-  for (std::int32_t slot = 0; counts && table && slot < counts->slots; ++slot) {
+  if (!counts || !table) return false;
+  for (std::int32_t slot = 0; slot < counts->slots; ++slot) {
     const auto entry = bash.load<Address>(*table + slot * sizeof(Address));
-    if (!entry) break;
+    if (!entry) return false;
     const auto job = *entry != 0 ? bash.load<BashJob>(*entry) : std::nullopt;
-    if (job && has_member(bash, *job, child))
+    if (job && has_member(bash, job->first_member, child) == true)
       return (job->flags & (BashJob::in_foreground | BashJob::asynchronous)) == BashJob::asynchronous;
   }
-  return false;
+  return is_no_substitution(bash, exports, child);
 }
 
 void watch_for_wait(Syscall& call, Pid child) {
