@@ -66,6 +66,10 @@ std::optional<std::uint64_t> bytes_to_undo(const Streams& streams, const Stream&
   }
   if (!is_file) return std::nullopt;
   if (use.is_shared) return nothing_if(!is_read);  // Another's output is there too, and stays.
+  // A real program that had the file before the attempt began reads it through the kernel, uncounted.
+  if (!stream->is_writable() && use.advance &&
+      static_cast<std::int64_t>(now.count - mark.offset) > *use.advance)
+    return std::nullopt;
   return used;
 }
 

@@ -49,6 +49,10 @@ struct Use {
   // For a file with a home: the last `run` of those bytes were all of one Request::family.
   std::uint32_t family = 0;
   std::uint64_t run = 0;
+  // Of the seeks in such a file: how far those with SEEK_CUR have gone in all, and how many others there
+  // were.
+  std::int64_t stepped = 0;
+  std::uint64_t jumps = 0;
 };
 
 struct RequestName {

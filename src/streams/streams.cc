@@ -408,7 +408,8 @@ void Streams::note_becoming_shell(Vproc& program) {
 
 Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_view later,
                                          std::uint32_t family) const {
-  auto before = decode<Use>(earlier).value_or(Use{}).by_node;
+  Use first = decode<Use>(earlier).value_or(Use{});
+  auto& before = first.by_node;
   const Use after = decode<Use>(later).value_or(Use{});
   UseBetween use;
   std::uint64_t all = 0;
@@ -423,6 +424,8 @@ Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_v
   use.by_all = all;
   // A client knows only the nodes.
   use.is_shared = after.run == 0 ? all != use.by_dead : after.family != family || after.run < all;
+  if (after.run != 0 && after.jumps == first.jumps && !use.is_blind)
+    use.advance = static_cast<std::int64_t>(all + after.stepped - first.stepped);
   return use;
 }
 

@@ -148,6 +148,9 @@ class Streams {
     std::uint64_t by_all = 0;  // This node too.
     bool is_blind = false;     // A real program has been lent its kernel descriptor, and may have done more.
     bool is_shared = false;    // Not all of it was the doing of the process `family` and its descendants.
+    // For a file with a home: how far the calls that were counted can have moved its offset, if that is
+    // known.
+    std::optional<std::int64_t> advance;
   };
   UseBetween use_between(std::string_view earlier, std::string_view later, std::uint32_t family) const;
 

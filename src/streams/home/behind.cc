@@ -181,6 +181,7 @@ void Homes::deliver_to_file(const std::shared_ptr<Home>& home, Incarnation from,
     if (file == nullptr) return;
     if (!offset) return give_up(*file, lost_stream);
     file->account.enter(from, delivery);
+    file->account.note_seek({count, SEEK_CUR});
     file->open->is_fetching = false;
     give({});
     if (!file->account.loan) wake_all(*file, Direction::in);

@@ -481,7 +481,13 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
           [&](Deliver& op) { deliver_to_file(home, from, op, record); },
           [&](Await& op) { file.check(op.direction, done); }, [&](CountInput&) { file.count_input(done); },
           [&](Seek& op) {
-            if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
+            if (op.whence != whence_of_use) {
+              return file.seek(op.offset, op.whence, [=](const OrErrno<std::uint64_t>& offset) {
+                if (const auto still_open = weak.lock(); still_open != nullptr && offset)
+                  still_open->account.note_seek(op);
+                done(offset);
+              });
+            }
             if (S_ISFIFO(file.type()) || S_ISSOCK(file.type()))
               return give({.data = encode(home->account.use)});
             file.seek(
