@@ -8,4 +8,5 @@ A job gives 0 without its lost need if the parent of that need ignores SIGCHLD.
 
 **Test.** `lost-need-of-a-parent-that-ignores-sigchld-does-not-give-0`.
 
-**Not built.** To fail the job as the child is forgotten. A launcher that ignores SIGCHLD often hears of a frame's end through a pipe and renders it again, and must then give its own status.
+**Tried, and not kept.** [To fail the job as the child is forgotten](../paths/fail-for-a-loss-that-is-ignored.patch). The case passes, but `launcher-that-ignores-sigchld-and-renders-its-lost-frame-again-gives-0` then gives 1. Such a launcher hears of a frame's end through a pipe, and must give its own status.
+It makes no `wait`, `kill` or `fork` after the loss, so none of those tells it from a launcher that never looks. Left to try is to excuse only a parent that has read to the end of a pipe which the lost child held.
