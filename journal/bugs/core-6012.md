@@ -1,0 +1,11 @@
+# core-6012: a read with RWF_NOWAIT waits
+
+Found by an independent test of the core.
+
+`preadv2` with `RWF_NOWAIT` waits for the job's input or a far pipe.
+
+**Cause.** `as_opened` (`native/calls/transfer.cc`) heeds `O_NONBLOCK` and the flags of `splice`, but not those of `preadv2`.
+
+**Fix.** None yet.
+
+**Test.** `read-that-must-not-wait-returns-from-an-empty-pipe`.
