@@ -4,7 +4,7 @@ Found by an independent test of the mend of [operator-5202](operator-5202.md). *
 
 If a job's `--output` is on its machine's own disk and its next attempt runs elsewhere, that appends to the other machine's file of the same name. `vp logs` gives 0 without those lines.
 
-**Cause.** `JobService::create` (`daemon/job_service.cc:495`) records the submitting host as `output_host` wherever the attempt opens the path, and no notice tells of the change. The mend of [operator-5202](operator-5202.md) lets such an attempt go elsewhere. By reading, so does that of [operator-4903](operator-4903.md).
+**Cause.** `JobService::create` (`daemon/job_service.cc:503`) records the submitting host as `output_host` wherever the attempt opens the path, and no notice tells of the change. The mend of [operator-5202](operator-5202.md) lets such an attempt go elsewhere. By reading, so does that of [operator-4903](operator-4903.md).
 
 **Release.** On 0.3.0 that attempt gives 126 and says why, so the case passes.
 
