@@ -4,7 +4,7 @@ Found by an independent test of the settings. **Open.**
 
 If an entry of `local_places` is a symbolic link, it is ignored in silence, and frames read other machines' files of the same name.
 
-**Cause.** `read_places` (`daemon/config.cc:160`) keeps the entry as it is written, and paths are compared with it once their links are resolved. It is neither resolved nor refused.
+**Cause.** `read_places` (`daemon/config.cc:166`) keeps the entry as it is written, and paths are compared with it once their links are resolved. It is neither resolved nor refused.
 
 **Release.** It fails on 0.3.0 too.
 
