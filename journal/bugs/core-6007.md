@@ -6,6 +6,8 @@ Found by an independent test of the core.
 
 **Cause.** `Syscall::stash` (`native/process/syscall.h:45`) ignores a failed store. A stack grows only at the program's own access, so the kernel reads zeros or stale bytes. A `clone3` of zeros is a plain fork, without `CLONE_PARENT`. Some 25 other calls use `stash` too.
 
-**Fix.** None yet.
+**Fix.** If the store fails, `stash` reads that place by `PTRACE_PEEKDATA`, which does grow the stack, and stores again. That costs two calls for each new page.
+
+**Not mended.** By reading, the store still fails in the last 216 bytes of a stack that cannot grow.
 
 **Test.** `program-is-spawned-at-any-depth-of-the-stack`.

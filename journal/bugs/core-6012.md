@@ -6,6 +6,6 @@ Found by an independent test of the core.
 
 **Cause.** `as_opened` (`native/calls/transfer.cc`) heeds `O_NONBLOCK` and the flags of `splice`, but not those of `preadv2`.
 
-**Fix.** None yet.
+**Fix.** `as_opened` heeds `RWF_NOWAIT` as it does `O_NONBLOCK`, for `pwritev2` too.
 
 **Test.** `read-that-must-not-wait-returns-from-an-empty-pipe`.

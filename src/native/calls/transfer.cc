@@ -320,12 +320,18 @@ bool only_looks_for_key(const Syscall& call, std::size_t wanted) {
   return std::exchange(looks.has_polled, false) && wanted == 1 && looks.in_haste < most_in_haste;
 }
 
+bool has_nowait_flag(const Syscall& call) {
+  return (call.number() == SYS_preadv2 || call.number() == SYS_pwritev2) &&
+         (call.int_arg(5) & RWF_NOWAIT) != 0;
+}
+
 }  // namespace
 
 Io as_opened(const Syscall& call, const Stream& stream, Io io, int index) {
   if (RemoteStreams::type_of(stream) != S_IFREG) {
     const int flags = procfs::flags_of(call.tracee.tid(), call.int_arg(index));
-    if ((flags & O_NONBLOCK) != 0 || splices_without_waiting(call)) io = std::move(io).without_waiting();
+    if ((flags & O_NONBLOCK) != 0 || splices_without_waiting(call) || has_nowait_flag(call))
+      io = std::move(io).without_waiting();
     if ((flags & shares_mode) != 0) io = std::move(io).heeding_mode();
   }
   // SIGPIPE is for the thread that wrote, so we raise it ourselves.

@@ -42,6 +42,8 @@ class Syscall {
   Address stash(const T& value) const {
     static_assert(sizeof value <= 88);
     const Address at = (entry.rsp - red_zone - sizeof value) & ~Address{15};
+    if (tracee.store(at, value)) return at;
+    tracee.grow_stack_to(at);
     tracee.store(at, value);
     return at;
   }

@@ -163,6 +163,8 @@ bool Tracee::write_code(Address at, std::string_view bytes) const {
   return true;
 }
 
+void Tracee::grow_stack_to(Address at) const { ptrace(PTRACE_PEEKDATA, target(), at, nullptr); }
+
 // Threads that exit mostly do so together, and then none of them holds the lock for long.
 bool Tracee::may_be_slow(Address at, std::size_t size, bool writes) const {
   if (at < page_size || size == 0) return false;

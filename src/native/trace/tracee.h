@@ -110,6 +110,7 @@ class Tracee {
   bool read_at_once(Address at, std::span<char> into) const;
   bool write_at_once(Address at, std::string_view bytes) const;
   bool write_code(Address at, std::string_view bytes) const;  // Into a private page that it may not write.
+  void grow_stack_to(Address at) const;  // As the program's own access would, but `write` does not.
   template <class T>
   std::optional<T> load(Address at) const {
     T value{};
