@@ -54,14 +54,18 @@ inline std::string_view from_shebang(std::string_view text) {
   return start != text.npos && text.substr(start).starts_with("#!") ? text.substr(start) : text;
 }
 
-// Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
+// Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there. With -c, that line
+// has a script of its own, and the file may be in any language.
 inline bool is_shell_script(std::string_view head) {
   if (head.starts_with("\177ELF")) return false;
   head = from_shebang(head);
   head = head.substr(0, head.find('\n'));
   if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
   const std::vector<std::string> words = interpreter_and_options(head);
-  return !words.empty() && is_posix_shell(words.front());
+  const auto gives_text = [](const std::string& word) {
+    return word.starts_with('-') && word.find('c') != word.npos;
+  };
+  return !words.empty() && is_posix_shell(words.front()) && std::ranges::none_of(words, gives_text);
 }
 
 // Options for the shell from a first line such as "#!/bin/sh -e".

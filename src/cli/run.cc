@@ -91,6 +91,12 @@ bool is_strangers_namesake(const std::string& name) {
   return false;
 }
 
+bool is_refused_for_line_ends(const std::string& name, std::string_view text) {
+  if (!has_windows_first_line(text) && !is_shell_script_from_windows(text)) return false;
+  warn(fmt::format("{}: {}", name, advice_on_windows_lines));
+  return true;
+}
+
 // A name with no slash means a file here if there is one, as for sh, and otherwise a program on PATH.
 std::optional<Invocation> invocation_of(std::string& name) {
   Invocation program{{"-c", R"(exec "$@")", shell_name}, Keys::foreground_group};
@@ -107,6 +113,7 @@ std::optional<Invocation> invocation_of(std::string& name) {
   std::ifstream source(name, std::ios::binary);
   if (!fs::is_regular_file(file) || names_own_descriptor(name)) {  // Such as <(...), which no node can open.
     const std::string whole(std::istreambuf_iterator<char>(source), {});
+    if (is_refused_for_line_ends(name, whole)) return std::nullopt;
     if (source.is_open() && is_shell_script(whole))
       return Invocation{.before = shebang_options(whole, {"-c", "--", std::string(piped_script_text)}),
                         .piped_script = whole};
@@ -114,10 +121,7 @@ std::optional<Invocation> invocation_of(std::string& name) {
     return std::nullopt;
   }
   const std::string head = read_up_to(source, 256);
-  if (has_windows_first_line(head) || is_shell_script_from_windows(head)) {
-    warn(fmt::format("{}: {}", name, advice_on_windows_lines));
-    return std::nullopt;
-  }
+  if (is_refused_for_line_ends(name, head)) return std::nullopt;
   if (!source.is_open() || !is_shell_script(head)) {
     if (!has_slash) name.insert(0, "./");
     std::ranges::move(displaced_interpreter(head), std::back_inserter(program.before));
@@ -125,6 +129,7 @@ std::optional<Invocation> invocation_of(std::string& name) {
   }
   Invocation script{shebang_options(head, {"--"})};
   std::string text = head + read_up_to(source, client::Launch::longest_script - head.size());
+  if (is_refused_for_line_ends(name, text)) return std::nullopt;  // Its first line may be a long one.
   if (source.eof() && !source.bad()) script.script = std::move(text);
   return script;
 }

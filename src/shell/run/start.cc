@@ -183,7 +183,7 @@ CommandLine read_command_line(Process& process) {
     has_text = has_text || letter == 'c';
     result.is_login = result.is_login || letter == 'l';
     chose_monitor = chose_monitor || letter == 'm';
-    return letter == 'c' || letter == 'l';
+    return letter == 'c' || letter == 'l' || letter == 'p';  // -p keeps privileges, which vsh never drops.
   }));
   const auto take = [&] { return std::exchange(words, words.subspan(1)).front(); };
   if (!words.empty() && (words.front() == "-" || words.front() == "--")) take();
