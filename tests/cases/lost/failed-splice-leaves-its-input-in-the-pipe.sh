@@ -17,7 +17,7 @@ mount -t tmpfs -o size=1m tmpfs disk
 head -c 1M /dev/zero >disk/cache
 seq 50000 >sent
 trigger cluster 1
-job() { if control; then ./program "$@"; else vp run ./program "$@"; fi; }
+job() { if control; then ./program; else vp run ./program; fi; }
 fed() { dd status=none bs=64k <sent | job; }
 try shot 20 fed
 expect 0 ""

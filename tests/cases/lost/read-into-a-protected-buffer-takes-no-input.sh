@@ -14,7 +14,7 @@ int main(void) {
 }
 END
 trigger cluster 1
-job() { if control; then ./program "$@"; else vp run ./program "$@"; fi; }
+job() { if control; then ./program; else vp run ./program; fi; }
 fed() { seq 3 | job; }
 try shot 20 fed
 expect 0 "1 2 3"

@@ -19,7 +19,7 @@ int main(void) {
 }
 END
 trigger cluster 1
-job() { if control; then ./program "$@"; else vp run ./program "$@"; fi; }
+job() { if control; then ./program; else vp run ./program; fi; }
 fed() { { printf head; await test -e first-piece-seen; sleep 1; printf body; } | job; }
 try shot 20 fed
 expect 0 "woken with 8 bytes"

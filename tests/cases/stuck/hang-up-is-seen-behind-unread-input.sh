@@ -9,7 +9,7 @@ int main(void) {
 }
 END
 trigger cluster 1
-job() { if control; then ./program "$@"; else vp run ./program "$@"; fi; }
+job() { if control; then ./program; else vp run ./program; fi; }
 fed() { echo frame | job; }
 try shot 20 fed
 expect 0 "hung up"

@@ -13,7 +13,7 @@ int main(void) {
 }
 END
 trigger cluster 1
-job() { if control; then ./program "$@"; else vp run ./program "$@"; fi; }
+job() { if control; then ./program; else vp run ./program; fi; }
 piped() { { job | { await test -e asked; cat >/dev/null; }; } 2>&1; }
 try shot 20 piped
 expect 0 "6 unread"
