@@ -2,8 +2,8 @@
 
 Found by an independent test of the clients. **Open.**
 
-In a later attempt, a script that runs the same `need -o` several times, as for passes or after a failed check, runs it only once, and gives 0.
+In a later attempt, a script that runs the same `need -o` several times, as for passes or after a failed check, runs it only once. It gives 0, or repeats its check for ever.
 
 **Cause.** `DeedChecks::examine` (`src/shell/deed.cc`) asks only whether the job is past its first attempt. A receipt does not say which attempt made it, so the first pass's serves for the others.
 
-**Test.** `resumed-script-runs-each-pass-of-a-repeated-need`.
+**Test.** `resumed-script-runs-each-pass-of-a-repeated-need`, `resumed-script-renders-a-rejected-frame-again`.
