@@ -10,4 +10,8 @@ If a snapshot is restored on one etcd member, and the member that seconds it los
 
 **Test.** `restored-data-survives-an-empty-disk-beside-a-member-that-waits-to-join`.
 
-**Still open.** No data is lost now, but the store should come back by itself, and only waits. That case accepts the wait, and no case asks for more yet.
+**Still open.** No data is lost now, but the store should come back by itself, and only waits. That case accepts the wait.
+`store-restored-on-one-member-returns-though-its-seconder-loses-its-disk` does not, and is expected to fail. The source runs, and answers no roll call.
+One empty member is joining and the other has forgotten that it was the seconder, so each waits for the other to run.
+
+Its set-up does not race. The empty members find an `etcd` on their `PATH` that waits before it runs the real one, so the seconder always loses its disk after the source has begun and before it has any data.
