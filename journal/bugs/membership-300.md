@@ -20,3 +20,17 @@ The probes do not multiply as we had feared, since each node searches at most fo
 The tests are `node-three-relays-away-keeps-its-work` and `LinksTest.DataFindsItsWayAlongAChainOfFiveRelays`.
 
 **Cost.** One byte in each packet, and about 140 of memory for each peer. A way must still be found within 3.5 s, with ten relays tried in each search, so a lone one on a large farm can be missed.
+
+**Still open.** `node-with-one-relay-among-many-keeps-its-work` shows that, and is expected to fail. It takes only 74 nodes, not the hundreds that we had supposed.
+
+A search tries relays in a fixed order, which depends on the number of members and on the target's place among them (`add_relays` in `link/detours.cc`).
+So all who look for the walled-off node try the same relays, and many searchers find no more than one would. The result depends on the farm's size, and hardly on luck:
+
+| Nodes | The search for the walled-off node that first tries its one relay, by calculation | The frame |
+|---|---|---|
+| 98 | 3rd | Lived |
+| 74 | 9th | Was killed |
+| 95 | 12th | Was killed |
+| 140 | 12th | Was killed |
+
+Our first case had 98 nodes, and passed. A change of the order alone could make this one pass too, and mend nothing. Try a fix with other sizes as well.
