@@ -96,3 +96,21 @@ An independent tester ran it on 12 nodes. It did not pass.
 | 530015 | Separate machines, no faults | P113 broke again |
 
 Only P113 was reproduced.
+
+## Under the sanitizers at 724b250f
+
+**They reported nothing.** All ran on four overloaded cores. `vpd`, `vsh` and the unit programs were sanitized, but **`vp` was not**. The options of
+`tools/with-sanitizer-reports` were linked in, since a case has an empty environment. A SIGSEGV that we sent to a daemon showed that a case's reports arrive.
+
+| Run | Result |
+|---|---|
+| `client`, `membership`, `streams`, with one or two seeds a test | 105 of 116, 92 of 104 and 158 of 161 passed. Four failed a sum over all their seeds, which one seed does not meet. The other 22 were stopped or left out as too slow, most of them at large sizes |
+| The e2e and native files but `bench`, `memory`, `package` and `upgrade` | Five files had failures: see below. The cgroup limits were skipped |
+| 267 of the newest short cases | 182 passed, and 85 of open bugs failed as expected |
+
+| Failure | Cause |
+|---|---|
+| `native_hosting`, two tests of a core dump | We ran it with SIGQUIT ignored. Without that, both pass |
+| `e2e_user_limits`, a storm of group signals | Its job was not ready within 60 s |
+| `e2e_gateways` and `e2e_trace`, one test each | Not traced. The cores were at their busiest |
+| `e2e_agents`, the path for which a real program waits | It failed 4 of 6 runs. It judges the first reason that `vp jobs` gives, which twice named the job's scratch folder. Once no reason came in 60 s, which is **unexplained** |
