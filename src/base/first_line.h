@@ -54,18 +54,14 @@ inline std::string_view from_shebang(std::string_view text) {
   return start != text.npos && text.substr(start).starts_with("#!") ? text.substr(start) : text;
 }
 
-// Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there. With -c, that line
-// has a script of its own, and the file may be in any language.
-inline bool is_shell_script(std::string_view head) {
+// Whether it is no binary, and has no `#!` or names sh or vsh there.
+inline bool is_meant_for_sh(std::string_view head) {
   if (head.starts_with("\177ELF")) return false;
   head = from_shebang(head);
   head = head.substr(0, head.find('\n'));
   if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
   const std::vector<std::string> words = interpreter_and_options(head);
-  const auto gives_text = [](const std::string& word) {
-    return word.starts_with('-') && word.find('c') != word.npos;
-  };
-  return !words.empty() && is_posix_shell(words.front()) && std::ranges::none_of(words, gives_text);
+  return !words.empty() && is_posix_shell(words.front());
 }
 
 // Options for the shell from a first line such as "#!/bin/sh -e".
@@ -76,6 +72,18 @@ inline std::vector<std::string> shebang_options(std::string_view head, const std
   if (!words.empty()) words.erase(words.begin());
   words.insert(words.end(), more.begin(), more.end());
   return words;
+}
+
+// Whether vsh should read it. If its first line gives the shell an operand, a wrapper or the text of -c, then
+// that is the script, and the file may be in any language.
+inline bool is_shell_script(std::string_view head) {
+  bool is_options_name = false;
+  for (const std::string& word : shebang_options(head, {})) {
+    const bool is_option = word.starts_with('-') || word.starts_with('+');
+    if (!is_option && !is_options_name) return false;
+    is_options_name = is_option && word.find('o') != word.npos;
+  }
+  return is_meant_for_sh(head);
 }
 
 // Bash calls the mark as a `command`, whose failure would end it under -e. So it is given a function of that
@@ -123,7 +131,7 @@ inline bool has_windows_first_line(std::string_view text) {
   return interpreter_and_options(line).size() == 1;
 }
 inline bool is_shell_script_from_windows(std::string_view text) {
-  return is_shell_script(text) && text.substr(0, text.find('\n')).ends_with('\r');
+  return is_meant_for_sh(text) && text.substr(0, text.find('\n')).ends_with('\r');
 }
 inline constexpr std::string_view advice_on_windows_lines =
     "its lines end as on Windows (CRLF): save it with Unix line ends, or run dos2unix on it";

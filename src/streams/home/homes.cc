@@ -490,10 +490,13 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
             }
             if (S_ISFIFO(file.type()) || S_ISSOCK(file.type()))
               return give({.data = encode(home->account.use)});
-            file.seek(
-                0, SEEK_CUR, [give, use = encode(home->account.use)](const OrErrno<std::uint64_t>& offset) {
-                  give(offset ? Answer{.count = *offset, .data = use} : Answer{.error = offset.error()});
-                });
+            // A read that is ahead of this seek must be in the counts, as it is in the offset.
+            file.seek(0, SEEK_CUR, [give, weak](const OrErrno<std::uint64_t>& offset) {
+              const auto still_open = weak.lock();
+              if (still_open == nullptr) return;
+              give(offset ? Answer{.count = *offset, .data = encode(still_open->account.use)}
+                          : Answer{.error = offset.error()});
+            });
           },
           [&](Lock& op) {
             file.lock(op.how, [=, this](const OrErrno<void>& result) {
