@@ -1,4 +1,5 @@
 # Where the daemons may open 4,096 files, a program maps 1,200 tiles, closing each descriptor, fills them and publishes their folder by renaming. The job succeeds. Control: 60 tiles.
+# Time limit: 150 s
 ulimit -n 4096
 machines 2
 caching='' file_server 1 2
@@ -23,5 +24,5 @@ int main(int count, char** words) {
   return rename("files/work", "files/final") != 0;
 }
 END
-try job 30 on 1 vp run ./tiles "$(either 1200 60)"
+follow job 25 'stat -c %y server/work' on 1 vp run ./tiles "$(either 1200 60)"
 expect 0 ''

@@ -1,7 +1,7 @@
 # A program opens a shared scene to read and write, and maps it to read, as LMDB and SQLite do. A thread then allocates 600 MB in small pieces,
 # which takes a second or so. Control: the scene is opened only to read.
 # Each of its 146,000 mprotects stops for the agent. One core does all, since a busy virtual machine takes long to wake an idle one.
-taskset -cp "$(taskset -cp $$ | grep -o '[0-9]*$')" $$ >/dev/null
+keep_to_one_core
 machines 2
 caching='' file_server 1 2
 echo scene >server/scene

@@ -1,6 +1,6 @@
 # A script kills a frame and collects it. The frame's child is still there when its node dies. The script had given that work up,
 # so the shot succeeds. Control: the frame has no child.
-vp cluster up --nodes 4 --tag 4=far --transient 4 >/dev/null
+vp cluster up --nodes 4 --cores 2 --tag 4=far --transient 4 >/dev/null
 printf '#!/bin/sh\n[ -n "$CONTROL" ] || sleep 100 &\necho >>begun\nexec sleep 100\n' | install /dev/stdin render
 printf '#!/bin/sh\nuntil [ -e $1 ]; do sleep 0.1; done\n' | install /dev/stdin until
 cat >shot <<'END'

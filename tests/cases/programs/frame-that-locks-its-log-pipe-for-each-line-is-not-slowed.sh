@@ -1,5 +1,6 @@
 # A frame under `need` locks its output for each line, as loggers do, and that output is a pipe of its script's.
 # Its 5,000 lines take a moment, and not minutes. The control takes no lock.
+keep_to_one_core
 plan='--tag 2-3=far' machines 3
 build frame <<'END'
 #include <sys/file.h>

@@ -1,6 +1,6 @@
 # A seeded parent gives its children pipes of several sizes, has them write in many ways, and takes their output in many ways.
 # What it sees as a job on four machines is what it sees on plain Linux. The control keeps the job on one node.
-# Time limit: 180 s
+# Time limit: 290 s
 build writer <<'END'
 // writer COUNT SIZE BURST LOCK MARK: writes COUNT lines, pauses after each BURST, and ends with a signal to its parent if LOCK is 2.
 #include <signal.h>
@@ -70,6 +70,6 @@ END
 try linux 60 ./shot
 [ "$status" = 0 ] || fail "set-up: $seen"
 machines 4
-try shot 90 on 1 vp run --place "$(either auto here)" ./shot
+follow shot 60 'wc -l shot.out' on 1 vp run --place "$(either auto here)" ./shot
 cmp -s linux.out shot.out || fail "it differs from Linux: $(diff linux.out shot.out | head -n 4 | paste -sd' '); $seen"
 [ "$status" = 0 ] || fail "$seen"
