@@ -9,5 +9,6 @@ A script killed a frame and collected it. The frame's child lived on, and its no
 **Fix.** The exception is gone. It costs nothing.
 
 **Not mended.** By reading, a command that traps the signal and exits abandons nothing, nor does one that is killed by another process than its parent. The job then fails aloud.
+A command that traps its parent's signal, and later dies of another, abandons its descendants too. Its script is given that death.
 
 **Test.** `shot-that-has-killed-a-frame-survives-the-loss-of-its-remains`.

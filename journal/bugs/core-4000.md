@@ -6,15 +6,10 @@ A caught signal that comes during another's handler is lost if, within a second,
 
 **Cause.** The gate keeps the signal back. `must_give_way` (`native/process/thread.cc:48`) lets it through only before the calls in `signals_at_stake`, and only if the calling thread does not block it. A fatal signal from the kernel (`SignalGate::on_delivery`), `sigqueue` to itself and a change to another handler do not give way at all.
 
-**Open, in part.** These forms are mended:
+**Tried, and undone.** [The patch](../paths/signal-before-a-crash.patch) had an exit or exec wait up to 3 s for another thread's signal, put off a fault or SIGPIPE until after the handler, and had `sigqueue` give way as `kill` does.
+Seven forms passed. But signals came out of order ([core-6700](core-6700.md)), and a crashed program did not end while signals kept coming ([core-6701](core-6701.md)).
 
-- A thread that blocks the signal, and exits the process or executes a program, first waits for the signal to be delivered and for its handler's turn.
-- A fault, or the SIGPIPE or SIGXFSZ of a write that wrote nothing, is dropped while such a signal is overdue, and the instruction or the write is made again after the handler. It then comes again by itself, so nothing need be remembered, and a core dump shows the true place.
-- `sigqueue` to itself gives way as `kill` does.
-
-**Cost.** Such an exit waits for up to a second for each of the two handlers, and 3 s in all.
-
-**A handler that blocks signals and then exits** still loses it, and no rule at the gate serves. At its `sigprocmask` it cannot be told from one that blocks them, writes its log and returns.
+**A handler that blocks signals and then exits** cannot be told, at its `sigprocmask`, from one that blocks them, writes its log and returns.
 
 | Option, by reasoning | Trouble |
 |---|---|
@@ -22,7 +17,4 @@ A caught signal that comes during another's handler is lost if, within a second,
 | Do so only in a handler that has slept | The same, for a slow handler |
 | Unblock the signal at the exit | Its handler runs where the program has forbidden it: after the clean-up, or under a lock |
 
-**Also left, by reading.** A change to another handler, which looks like a handler that installs itself again. A fatal signal that does not recur: a timer's, one for a real PID, or the SIGPIPE of a partial write.
-A fault that says only `SI_KERNEL`, and one in a thread that blocks the signal.
-
-**Tests.** `signal-behind-a-handler-comes-before-a-crash-or-another-threads-exit` passes. `signal-behind-a-handler-is-not-lost-when-the-program-ends` fails in its third form.
+**Test.** `signal-behind-a-handler-is-not-lost-when-the-program-ends`.

@@ -8,6 +8,6 @@ Found by an independent test of the core.
 
 **Fix.** If the store fails, `stash` reads that place by `PTRACE_PEEKDATA`, which does grow the stack, and stores again. That costs two calls for each new page.
 
-**Not mended.** By reading, the store still fails in the last 216 bytes of a stack that cannot grow.
+**Not mended.** [clients-6901](clients-6901.md). By reading, the store also still fails in the last 216 bytes of a stack that cannot grow.
 
 **Test.** `program-is-spawned-at-any-depth-of-the-stack`.

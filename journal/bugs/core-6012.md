@@ -6,6 +6,6 @@ Found by an independent test of the core.
 
 **Cause.** `as_opened` (`native/calls/transfer.cc`) heeds `O_NONBLOCK` and the flags of `splice`, but not those of `preadv2`.
 
-**Fix.** `as_opened` heeds `RWF_NOWAIT` as it does `O_NONBLOCK`, for `pwritev2` too.
+**Fix.** `as_opened` heeds `RWF_NOWAIT` as it does `O_NONBLOCK`. [clients-6904](clients-6904.md) and [clients-6905](clients-6905.md) are what is left.
 
 **Test.** `read-that-must-not-wait-returns-from-an-empty-pipe`.

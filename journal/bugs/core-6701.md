@@ -6,6 +6,6 @@ A program whose thread has crashed does not end while caught signals come faster
 
 **Cause.** Since 7970c4b2, `SignalGate::on_delivery` (`native/process/signal_gate.cc:493`) puts a fault off whenever a signal is overdue. It has no deadline, and counts signals that came after the fault.
 
-**Fix.** None yet.
+**Fix.** The mend of [core-4000](core-4000.md) is undone.
 
 **Test.** `crash-ends-a-program-though-signals-keep-coming`.

@@ -60,21 +60,6 @@ off_t size_reserved_by(const FileCall& alter) {
   return blocks != nullptr && (blocks->how & FALLOC_FL_KEEP_SIZE) == 0 ? blocks->offset + blocks->size : 0;
 }
 
-// Whether the file goes on beyond `from` with nothing but zeros, as room that is reserved does.
-bool ends_in_empty_room(const Descriptor& file, off_t from) {
-  const os::Fd anew = reopen(file, O_RDONLY);
-  if (!anew) return false;
-  std::string block(streams::chunk_size, '\0');
-  for (off_t at = from;;) {
-    at = lseek(anew.get(), at, SEEK_DATA);
-    if (at < 0) return errno == ENXIO;
-    const ssize_t count = pread(anew.get(), block.data(), block.size(), at);
-    if (count <= 0) return count == 0;
-    if (std::string_view(block.data(), count).find_first_not_of('\0') != std::string_view::npos) return false;
-    at += count;
-  }
-}
-
 }  // namespace
 
 RedirectedFile::RedirectedFile(std::shared_ptr<Descriptor> given)
@@ -178,9 +163,7 @@ void RedirectedFile::rewind() {
   const int fd = given_->fd();
   struct stat status {};
   if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || fstat(fd, &status) != 0) return;
-  if (status.st_size < own_.size || lseek(fd, 0, SEEK_CUR) != own_.offset) return;
-  // The job may have reserved room through an opening that is not ours. That is nobody's output.
-  if (status.st_size > own_.size && !ends_in_empty_room(*given_, own_.size)) return;
+  if (status.st_size != own_.size || lseek(fd, 0, SEEK_CUR) != own_.offset) return;
   if (ftruncate(fd, start_.size) != 0) return;
   lseek(fd, start_.offset, SEEK_SET);
   own_ = start_;

@@ -721,7 +721,6 @@ struct Image {
   std::vector<IoKey> unanswered;  // For each thread. 0 for none.
   bool is_outline = false;        // The process is to run on while its memory is copied ahead.
   SignalMask fatal_signals = 0;   // As in Pproc.
-  SignalMask heeded_signals = 0;  // It has a handler for them, or blocks them and so may be waiting for them.
 };
 
 // More of a tape has been written.

@@ -15,8 +15,8 @@ struct Peer {
 
 // The file with a parked process's memory.
 struct Tape {
-  std::string path;                                  // Empty unless it is parked.
-  SignalMask fatal_signals = 0, heeded_signals = 0;  // As in bridge::Image.
+  std::string path;  // Empty unless it is parked.
+  SignalMask fatal_signals = 0;
 };
 
 struct Image {

@@ -371,14 +371,6 @@ void StandIn::on_signalled(const SignalInfo& info) {
   self_->wake();
 }
 
-// None is sure to end it behind a signal that it heeds. It must have that one first, and may change its
-// actions then.
-std::uint64_t StandIn::fatal_signals() const {
-  const std::optional<NextSignal> next = Kernel::next_signal(*self_);
-  const bool is_next_fatal = next && (bit_of(next->info.signal) & tape_.fatal_signals) != 0;
-  return is_next_fatal || (self_->pending() & tape_.heeded_signals) == 0 ? tape_.fatal_signals : 0;
-}
-
 // Only while it is frozen. At other times its agent sees to that.
 void StandIn::end_if_overtaken() {
   const std::optional<NextSignal> next = Kernel::next_signal(*self_);
@@ -463,8 +455,7 @@ void StandIn::save(Writer& image, NodeId /*to*/) {
   for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
   for (const Io& call : image_->unanswered) calls.push_back(&call);  // If it is parked.
   image_->cpu_us = footprint_.cpu_us;
-  image_->tape.fatal_signals = tape_.fatal_signals;
-  image_->tape.heeded_signals = tape_.heeded_signals;
+  image_->tape.fatal_signals = fatal_signals();
   image_->save(image, services_->streams, {self_->node(), state_.process, transfer()}, calls);
   if (!is_unstarted()) image_->origin = std::string();  // Only its streams are needed until the copy lands.
 }
@@ -510,7 +501,6 @@ bool StandIn::complete(Reader& rest, NodeId from) {
   command_ = image->command;
   footprint_.cpu_us = image->cpu_us;
   tape_.fatal_signals = image->tape.fatal_signals;
-  tape_.heeded_signals = image->tape.heeded_signals;
   send_start(std::move(*image));
   return true;
 }
@@ -661,7 +651,6 @@ void StandIn::on(bridge::MoveReply reply) {
     is_outline_ = image.is_outline = reply.image.is_outline;
     image_ = std::move(image);
     tape_.fatal_signals = reply.image.fatal_signals;
-    tape_.heeded_signals = reply.image.heeded_signals;
     unanswered_ = std::move(reply.image.unanswered);
     move_waits_since_.reset();  // Until it is saved, the move waits for its ties or its debt.
     take_on_debt();

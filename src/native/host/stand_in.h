@@ -47,7 +47,7 @@ class StandIn final : public Pproc {
   Freeze park() override;
   std::unique_ptr<Pproc> shed() override;
   Freeze unpark() override;
-  std::uint64_t fatal_signals() const override;
+  std::uint64_t fatal_signals() const override { return tape_.fatal_signals; }
   void on(const bridge::Taping& progress);
 
   void on_signalled(const SignalInfo& info);

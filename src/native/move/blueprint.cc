@@ -1,7 +1,5 @@
 #include "native/move/blueprint.h"
 
-#include "native/calls/calls.h"
-
 namespace vproc::native {
 namespace {
 
@@ -32,16 +30,6 @@ SignalMask fatal_signals_of(const Snapshot& snapshot) {
   return fatal & unblocked;
 }
 
-SignalMask heeded_signals_of(const Snapshot& snapshot) {
-  SignalMask heeded = ~SignalMask{0};
-  for (const ThreadImage& thread : snapshot.threads) heeded &= thread.blocked;
-  for (int signal = 1; signal <= max_signal; ++signal) {
-    const auto handler = snapshot.actions.at(signal - 1).front();
-    if (handler != calls::default_handler && handler != calls::ignoring_handler) heeded |= bit_of(signal);
-  }
-  return heeded;
-}
-
 }  // namespace
 
 bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threads) const {
@@ -53,7 +41,6 @@ bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threa
   image.is_outline = stage == Stage::outlined;
   if (stage != Stage::running) return image;
   image.fatal_signals = fatal_signals_of(*snapshot);
-  image.heeded_signals = heeded_signals_of(*snapshot);
   for (const auto& thread : threads) image.unanswered.push_back(thread->unanswered.key());
   return image;
 }

@@ -204,24 +204,6 @@ bool SignalGate::keeps_back() const {
   return process_.self().pending() != 0 && (state_.sent != 0 || awaits_handler());
 }
 
-SignalMask SignalGate::overdue(SignalMask blocked) const {
-  const SignalMask kept = state_.handlers.empty() ? 0 : process_.self().pending();
-  const SignalMask sent = state_.sent != 0 ? bit_of(state_.sent) : 0;
-  if ((kept | sent) == 0) return 0;
-  const procfs::ThreadStatus status = read_status();
-  return (kept | (sent & status.pending_for_process)) & status.caught & ~status.blocked & ~blocked;
-}
-
-bool SignalGate::has_overdue() const { return overdue(0) != 0; }
-
-bool SignalGate::awaits_turn() {
-  if (has_overdue()) return true;
-  const Thread* handler = process_.find_thread(state_.thread);
-  if (handler != nullptr && handler->is_leaving_handler) return false;
-  forget_left_handlers();
-  return must_wait(read_status());
-}
-
 bool SignalGate::awaits_handler() const {
   return !state_.handlers.empty() && !state_.handlers.back().may_be_interrupted;
 }
@@ -490,10 +472,6 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     return Fate::handled;
   }
   if (is_ignored(signal, status)) return Fate::dropped;
-  if (overdue(status.blocked) != 0 && thread.will_recur(signal)) {
-    stop_waiting_for(thread);
-    return Fate::put_off;
-  }
   // A thread that is no longer stopped is ending already, and /proc may have forgotten its handlers.
   if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
   if ((stop_signals & bit_of(signal)) != 0 && is_from_outside && !process_.traits.is_in_pid_namespace) {

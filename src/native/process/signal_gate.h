@@ -42,13 +42,6 @@ class SignalGate {
   SignalMask fatal_signals() const;  // Those that would surely end it now, without a core dump.
   // Whether some signal may be waiting for an earlier one's handler.
   bool keeps_back() const;
-  // Those that Linux would have given to their handlers already, were `blocked` the mask. They wait for an
-  // earlier one's handler, or have just been sent.
-  SignalMask overdue(SignalMask blocked) const;
-  bool has_overdue() const;  // For some thread.
-  // Whether one is overdue or on its way, or its handler has not had the time that the next signal would
-  // allow it.
-  bool awaits_turn();
   // If the next signal waits for a handler of that thread's, it does so no longer.
   void stop_waiting_for(const Thread& thread);
   // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
@@ -61,7 +54,7 @@ class SignalGate {
 
   SignalInfo describe(siginfo_t pending) const;  // One that the kernel has, as the core would have it.
 
-  enum class Fate : std::uint8_t { dropped, put_off, handled, left_to_kernel, made_sigstop };
+  enum class Fate : std::uint8_t { dropped, handled, left_to_kernel, made_sigstop };
   Fate on_delivery(Thread& thread, int signal);
   void on_handler_returning(const Thread& thread);  // At its rt_sigreturn, which may be made more than once.
   void on_handler_returned(const Thread& thread);

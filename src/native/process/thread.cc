@@ -30,8 +30,6 @@ SignalMask signals_at_stake(const Process& process, const Tracee& tracee, const 
     case SYS_execveat:
     case SYS_tkill: return ~SignalMask{0};
     case SYS_kill:
-    case SYS_rt_sigqueueinfo:
-    case SYS_rt_tgsigqueueinfo:
     case SYS_tgkill: {
       const bool may_be_own = call.int_arg(0) <= 0 || std::cmp_equal(call.int_arg(0), process.own_pid());
       return may_be_own ? ~SignalMask{0} : 0;
@@ -52,28 +50,6 @@ bool must_give_way(Process& process, const Tracee& tracee, const Registers& call
   if (at_stake == 0) return false;
   const procfs::ThreadStatus status = procfs::status(tracee.tid());
   return (at_stake & status.caught & ~status.blocked) != 0;
-}
-
-// Whether the call ends the other threads, one of which should have had a signal that the gate keeps back.
-bool must_wait_for_others(Process& process, const Registers& call) {
-  const bool ends_others =
-      call.call() == SYS_exit_group || call.call() == SYS_execve || call.call() == SYS_execveat;
-  return ends_others && process.threads().size() > 1 && process.signals().keeps_back() &&
-         process.signals().has_overdue();
-}
-
-// The deadline is for signals that keep coming. It allows for a handler ahead, and for the signal's own.
-Task wait_for_others(Syscall& call) {
-  constexpr Duration patience = 3s;
-  Process& process = call.process;
-  const Instant deadline = process.services().timers.now() + patience;
-  process.signals().stop_waiting_for(call.thread);
-  while (process.services().timers.now() < deadline && process.signals().awaits_turn()) {
-    process.wake_within(1ms);
-    co_await call.changed();
-    if (process.is_held()) co_return call.restart();
-  }
-  co_await calls::handle(call);
 }
 
 }  // namespace
@@ -139,7 +115,6 @@ void Thread::end_call() {
   const bool was_roused = call_->was_roused_ && call_->result() >= 0 &&
                           call_->is_answered();  // That interruption has done its work.
   const std::optional<long> result = call_->result_;
-  last_call_ = call_->number();
   progress.has_waited = result == restart_if_asked && !call_->may_be_withdrawn();
   // The stop at its return has used up an interruption that may have been ours, and that we must yet hide.
   if (call_->was_interrupted() && result == -EINTR && calls::is_never_restarted(call_->number()))
@@ -261,12 +236,12 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
   if (is_entry && calls::note_step(process_, tracee.tid(), registers)) return on_trap(false);
-  if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
-                   calls::must_return_outputs(process_, registers) ||
-                   must_give_way(process_, tracee, registers) || must_wait_for_others(process_, registers) ||
-                   calls::must_watch_held_proxies(process_, *this, registers) ||
-                   calls::may_trap_owed_pipes(process_, registers) ||
-                   calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
+  if (is_entry &&
+      (!is_watched_ || calls::must_be_caught(process_, registers) ||
+       calls::must_return_outputs(process_, registers) || must_give_way(process_, tracee, registers) ||
+       calls::must_watch_held_proxies(process_, *this, registers) ||
+       calls::may_trap_owed_pipes(process_, registers) ||
+       calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
   if (is_watched_ && !is_entry) park_after_call();
@@ -313,7 +288,6 @@ Task Thread::choose_handler() {
       return calls::watch_held_proxies(*call_);
     if (calls::may_trap_owed_pipes(process_, call_->entry)) return calls::trap_owed_pipes(*call_);
   }
-  if (must_wait_for_others(process_, call_->entry)) return wait_for_others(*call_);
   return calls::handle(*call_);
 }
 
@@ -321,15 +295,6 @@ void Thread::on_signal(int signal) {
   Registers registers = tracee.registers();
   note_restartable(registers);
   const SignalGate::Fate fate = process_.signals().on_delivery(*this, signal);
-  if (fate == SignalGate::Fate::put_off) {
-    if (is_raised_by_write(signal)) {
-      if (registers.call() == Registers::no_call) registers.set_call(last_call_);
-      registers.set_result(restart_always);
-      tracee.set_registers(registers);
-    }
-    process_.signals().deliver();
-    return resume();
-  }
   if (fate == SignalGate::Fate::handled && !std::exchange(progress.has_waited, false) &&
       (calls::was_only_screened(process_, tracee, registers) ||
        calls::was_only_asking(process_, tracee, registers))) {
@@ -340,17 +305,6 @@ void Thread::on_signal(int signal) {
   if (fate == SignalGate::Fate::dropped && !is_raised_by_write(signal)) hide_interruption();
   if (fate == SignalGate::Fate::made_sigstop) signal = SIGSTOP;
   resume(fate == SignalGate::Fate::dropped ? 0 : signal);
-}
-
-// A signal that says only SI_KERNEL may tell of a handler that could not be started, which does not recur.
-bool Thread::will_recur(int signal) const {
-  if (is_raised_by_write(signal)) {
-    const Registers registers = tracee.registers();
-    return registers.rip == registers.rcx && registers.result() == (signal == SIGPIPE ? -EPIPE : -EFBIG);
-  }
-  const int code = tracee.signal_info().si_code;
-  if (signal == SIGBUS) return code == BUS_ADRALN || code == BUS_ADRERR;
-  return (signal == SIGSEGV || signal == SIGFPE || signal == SIGILL) && code > 0 && code != SI_KERNEL;
 }
 
 // Such a signal did not interrupt the write. To go on with the write would only raise it again.

@@ -44,8 +44,6 @@ class Thread {
   bool may_change_mask() const;  // It is in a trapped call that sleeps under a mask of its own.
   // While its process is stopped, both by the core and by the kernel: has the kernel report a SIGCONT.
   void go_on_listening();
-  // Whether the signal that it is taking comes again if it repeats its last instruction or call.
-  bool will_recur(int signal) const;
   bool is_parked() const { return parked_; }
   // It is stopped, or is in a call that stops when it returns.
   bool is_in_hand() const { return parked_ || unhandled_ || call_; }
@@ -142,8 +140,6 @@ class Thread {
 
   Process& process_;
   std::optional<Stop> unhandled_;
-  // The last that we handled. Its registers no longer name a call that we answered ourselves.
-  long last_call_ = Registers::no_call;
   bool parked_ = false;
   bool is_watched_ = false;                    // It stops at each call.
   bool has_news_ = false;                      // Its last call's result may be an effect of that signal.
