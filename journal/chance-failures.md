@@ -64,7 +64,7 @@ All were on cores that other work had overloaded.
 | `reader-of-an-empty-pipe-outlives-a-node-where-programs-keep-ending`, 1 of 18 | It passed only if one look at the pipe fell between two exits | [chance-4603](bugs/chance-4603.md) |
 | `wrappers-of-queued-needs-outlive-a-machine`: 17 of 18 frames | [See below](#wrappers-that-had-not-come-back) | It waits for the wrappers |
 | `program-that-maps-its-scene-allocates-as-fast-as-before`, and `...-after-a-realloc` | [See below](#idle-cores-are-slow-to-wake) | They run on one core |
-| `far-pipes-give-what-the-kernels-do` | It had made 17 of its 28 trials, all rightly, when its 90 s ended. On a busy machine it takes 31 s, half of that in two trials of 9,500 short writes. It passed 16 of 16 with eight copies and eight busy loops on four cores | None |
+| `far-pipes-give-what-the-kernels-do` | It had made 17 of its 28 trials, all rightly, when its 90 s ended. On a busy machine it takes 31 s, half of that in two trials of 9,500 short writes. It passed 16 of 16 with eight copies and eight busy loops on four cores | [It is judged by its progress](#how-slow-a-wake-each-wait-can-bear) |
 | `faults_on_rig`: three idle spawners were left | Their machines no longer had the imitated NFS mount. A crash of `nfs-like` would leave its mount, so it had a signal or a failed read, or its folder was removed. Four more runs did not show it | Open. `nfs-like` now says why it unmounts |
 
 `finished-job-counts-every-need-though-its-origin-dies-with-all-coordinators` needs a write to etcd within 200 ms, and has not failed. Its etcd is on a tmpfs. It passed 48 of 48 with eight copies and 12 or 16 busy loops on four cores.
@@ -90,3 +90,27 @@ The two programs make about 146,000 calls of `mprotect`, and each stops for the 
 So the time goes into waking the other side's core. Both cases now keep to one core, with the same work and limits. With `protect` reading the mappings at each call again, both still fail.
 
 A user on such a machine does meet the slower figure, so the cases as they were are kept as [chance-4604](bugs/chance-4604.md).
+
+## How slow a wake each wait can bear
+
+`frame-that-locks-its-log-pipe-for-each-line-is-not-slowed` failed a full run: 3,869 lines of 5,000 in its 15 s. It had used 41% of that limit in the count of [margins](#margins), so that count had missed it.
+Its job makes 166,000 context switches, and takes 5 to 12 s on two cores, but 2 s on one. Slow wakes are the likely cause, though that run measured none.
+
+So we counted the switches during each wait of about 1,900 cases, and divided the time that was left by them. This case could bear 25 to 77 µs more for each. Most of those near it run for a fixed time, and so do not care. The others:
+
+| Case | Time and limit | Change | Looser in |
+|---|---|---|---|
+| That one | 5 to 12 s of 15 | One core, with the same limit | It does not see the wakes of [chance-4604](bugs/chance-4604.md). Its bug would take 100 s |
+| `real-programs-open-one-log-on-the-server` | 10 to 33 s of 40 | Fails after 20 s without a line | Speed: up to 200 s in all |
+| `far-pipes-give-what-the-kernels-do` | 30 to 47 s of 90, and one failure | After 60 s without a trial | Up to 290 s |
+| `queued-detached-jobs-all-run` | 15 s of 30, and one failure | After 20 s without a frame | Up to 200 s |
+| `program-may-map-and-rename-many-tiles` | 8 to 25 s of 30, and once over 100 | After 25 s without a tile | Up to 290 s. In single runs it took 15 s, and 0.3.0 took 5 |
+| `many-bound-sockets-hold-up-no-other-job` | Its set-up: 76 to 94 s of 180 | After 30 s without a socket | Only the set-up |
+| `node-with-a-long-queue-drains` | 18 to 28 s of 30 | It runs alone | It does not show the 30 s on a loaded host |
+| `listing-of-a-full-farm-kills-no-node` | Failed in every run on three cores | It has all cores, and its set-up runs `seq` once for each shot | [chance-6601](bugs/chance-6601.md) |
+
+An independent reader arranged a hang in each of the five that are judged by progress, and all five failed. The change of the last one's cores came after that review.
+
+Loops of the idle class, to keep the cores awake, were rejected: the scheduler groups processes by session, so they would take a full share.
+
+The same run found one true race, [chance-6600](bugs/chance-6600.md).

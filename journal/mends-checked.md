@@ -114,3 +114,20 @@ Only P113 was reproduced.
 | `e2e_user_limits`, a storm of group signals | Its job was not ready within 60 s |
 | `e2e_gateways` and `e2e_trace`, one test each | Not traced. The cores were at their busiest |
 | `e2e_agents`, the path for which a real program waits | It failed 4 of 6 runs. It judges the first reason that `vp jobs` gives, which twice named the job's scratch folder. Once no reason came in 60 s, which is **unexplained** |
+
+## The promise check at 8f6587d8
+
+An independent tester made seven runs, each on three cores of a crowded host. It did not pass.
+
+| Run | Result |
+|---|---|
+| Four with the testers' own loads: 119 faults, about 23,000 exits | Five flags, all explained |
+| `tests/promises/check`, seed 910901 | Void, since it starved |
+| Seed 910905, 20 clients, 20 faults | Five jobs had not ended after 25 s of calm (P13, P18), one with a shell asleep beside its zombie child. An attach crawled (P63). A signal took 4 s (P15, P31). A node restarted itself once its scratch had not answered for 15 s (P41), and a program was killed for its agent's silence (P51). Not traced |
+| Seed 910906, 7 clients, 40 faults | Nothing broke |
+
+## The main job at 8f6587d8
+
+It passed three times running at 1,000 nodes, with ten trials each, beside a loop of `vp ps --json`. All 114 listings succeeded, and no node was declared dead.
+
+In three alternating runs of 30 trials against 0.3.0, Ctrl-C's median was 20.0, 28.5 and 29.5 ms against 18.2, 18.8 and 28.3. Processor time was 346, 432 and 418 s against 303, 341 and 393. Only the first pair had a quiet host.

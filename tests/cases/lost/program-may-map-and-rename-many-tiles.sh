@@ -1,5 +1,5 @@
 # Where the daemons may open 4,096 files, a program maps 1,200 tiles, closing each descriptor, fills them and publishes their folder by renaming. The job succeeds. Control: 60 tiles.
-# Time limit: 150 s
+# Time limit: 290 s
 ulimit -n 4096
 machines 2
 caching='' file_server 1 2
