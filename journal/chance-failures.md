@@ -94,13 +94,15 @@ A user on such a machine does meet the slower figure, so the cases as they were 
 ## How slow a wake each wait can bear
 
 `frame-that-locks-its-log-pipe-for-each-line-is-not-slowed` failed a full run: 3,869 lines of 5,000 in its 15 s. It had used 41% of that limit in the count of [margins](#margins), so that count had missed it.
-Its job makes 166,000 context switches, and takes 5 to 12 s on two cores, but 2 s on one. Slow wakes are the likely cause, though that run measured none.
+Its job makes 166,000 context switches, and takes 5 to 12 s on two cores, but 2 s on one. We blamed slow wakes, though that run measured none.
+
+**One core was not enough.** The case failed the next full run too, with 1,419 lines. For those seconds the cases beside it also took twice as long as their neighbours in the order, so something slowed the whole machine. We do not know what.
 
 So we counted the switches during each wait of about 1,900 cases, and divided the time that was left by them. This case could bear 25 to 77 µs more for each. Most of those near it run for a fixed time, and so do not care. The others:
 
 | Case | Time and limit | Change | Looser in |
 |---|---|---|---|
-| That one | 5 to 12 s of 15 | One core, with the same limit | It does not see the wakes of [chance-4604](bugs/chance-4604.md). Its bug would take 100 s |
+| That one | 5 to 12 s of 15 | It runs alone on one core, and judges the median line by the same 3 ms | It sees neither the wakes of [chance-4604](bugs/chance-4604.md) nor a slow minority of lines. Its bug cost each line 20 ms |
 | `real-programs-open-one-log-on-the-server` | 10 to 33 s of 40 | Fails after 20 s without a line | Speed: up to 200 s in all |
 | `far-pipes-give-what-the-kernels-do` | 30 to 47 s of 90, and one failure | After 60 s without a trial | Up to 290 s |
 | `queued-detached-jobs-all-run` | 15 s of 30, and one failure | After 20 s without a frame | Up to 200 s |
@@ -109,7 +111,7 @@ So we counted the switches during each wait of about 1,900 cases, and divided th
 | `node-with-a-long-queue-drains` | 18 to 28 s of 30 | It runs alone | It does not show the 30 s on a loaded host |
 | `listing-of-a-full-farm-kills-no-node` | Failed in every run on three cores | It has all cores, and its set-up runs `seq` once for each shot | [chance-6601](bugs/chance-6601.md) |
 
-An independent reader arranged a hang in each of the five that are judged by progress, and all five failed. The change of the last one's cores came after that review.
+An independent reader arranged a hang in each of the five that are judged by progress, and all five failed.
 
 Loops of the idle class, to keep the cores awake, were rejected: the scheduler groups processes by session, so they would take a full share.
 
