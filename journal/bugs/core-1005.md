@@ -12,7 +12,7 @@
 
 A merge of sorted runs was rejected by reasoning: it would keep every repeat until the end, and the census needs to look rows up.
 
-**Tests.** `listing-of-a-full-farm-kills-no-node`. [core-1006](core-1006.md) alone might let that pass, so `LargeListing.NoMessageOrTurnHasMostOfItsRows` checks the messages and turns. Both fail without the fix.
+**Tests.** `listing-of-a-full-farm-kills-no-node`. [core-1006](core-1006.md) alone might let that pass, so `LargeListing.NoMessageOrTurnHasMostOfItsRows` checks the messages and turns. Both failed without the fix. The case now has every core ([chance-6601](chance-6601.md)), and has not been shown to fail so.
 
 **What is still one step.** A node writes down its own rows at once, since they must be of one moment. A listing of a group or session checks for orphans at once. Each is bounded by what one node or one job may hold.
 The rows under way are limited to eight listings for each user and node, but are not charged to the user until they are encoded.
