@@ -141,6 +141,8 @@ def main():
         table(["", "measured", "target", "met"], [figure_row(results, *figure) for figure in FIGURES]),
         table(["Peers, medians", "launch, ms", "stop, ms", "finished a second", "KiB a worker"],
               [peer_row(results, *peer) for peer in PEERS]),
+        table(["rate", "seconds, with its set-up", "met"],
+              [[name, show(row["seconds"]), "yes" if row["met"] else "no"] for name, row in (look_up(results, "rates cases") or {}).items()]),
         *(plot(results, curve, label, options.page.parent) for curve, label in CURVES.items()),
         plot_churn(results, options.page.parent),
         table(["Run", "Command", "Commit", "Cores"],

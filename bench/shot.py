@@ -106,6 +106,7 @@ class Shot:
         self.system, self.seed, self.sizes = system, rng.randrange(10007), zipf(rng, workers, groups)
         self.counts, self.reports, self.changed = collections.Counter(), [], threading.Condition()
         self.rows, self.pid, self.job, self.closed, self.entry = [], None, None, False, entry
+        self.progress = []  # For each read of the output: when, and how many workers and reports there were by then.
         environment = dict(os.environ, **({"VP_NODE": str(entry)} if entry else {}))
         script = script or (script_with(worker) if worker else [SCRIPT])
         self.started = now()
@@ -126,6 +127,7 @@ class Shot:
                         self.pid = int(line.split()[1])
                     else:
                         self.reports += [line.decode()] * times
+                self.progress.append((now(), self.counts[b"up"], len(self.reports)))
                 self.changed.notify_all()
         self.process.stdout.close()
         with self.changed:

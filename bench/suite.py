@@ -2,7 +2,7 @@
 """Runs every benchmark behind journal/full-benchmark.md, and keeps the latest figures of each in results.json.
 
 At full size it wants 32 cores, 64 GiB and a machine that is doing nothing else.
-The peers need root.
+The rates, the frames and the peers need root.
 """
 import argparse
 import json
@@ -37,6 +37,7 @@ OURS = {
     **{f"workers/{n}": {"workers": n, "others": 0, "trials": 15} for n in (1000, 5000, 20000, 60000, 180000)},
     **{f"move-rate/{n}": {"moves": n, "others": 0, "trials": 15} for n in (0, 3000, 10000, 30000, 100000)},
 }
+RATES, FRAMES, WRANGLING = "rates", "frames", "wrangling"
 PEERS = {
     "peers/erlang": ["run_erlang.py", "--churn-seconds", "1", "--nodes", "600"],
     "peers/bash": ["run_shell.py"],
@@ -45,6 +46,13 @@ PEERS = {
 
 
 def command_for(name, vp, quick):
+    if name == RATES:
+        return ["bench/rates.py", "--vp", vp]
+    if name == FRAMES:
+        small = ["--frames", "1000", "--queued", "1000", "--runs", "1"] if quick else []
+        return ["bench/frames.py", "--bin", str(Path(vp).parent), *small]
+    if name == WRANGLING:
+        return ["bench/wrangling.py", "--bin", str(Path(vp).parent), *(["--frames", "200"] if quick else [])]
     if name in PEERS:
         small = ["--workers", "1000", "--groups", "15", "--nodes", "8", "--runs", "1"] if quick else []
         return [f"bench/peers/{PEERS[name][0]}", *PEERS[name][1:], *small]
@@ -66,14 +74,14 @@ def run(command):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, epilog="runs: " + " ".join([*OURS, *PEERS]))
+    parser = argparse.ArgumentParser(description=__doc__, epilog="runs: " + " ".join([*OURS, RATES, FRAMES, WRANGLING, *PEERS]))
     parser.add_argument("--vp", default="build/bin/vp", help="from the top of the project")
     parser.add_argument("--only", nargs="+", metavar="RUN", help="such as 'main', 'nodes' or 'nodes/100'")
     parser.add_argument("--quick", action="store_true", help="a few minutes at a small size, for any machine")
     parser.add_argument("--results", type=Path, help="default: results.json, but --quick only prints its figures")
     options = parser.parse_args()
     path = options.results or (Path(os.devnull) if options.quick else RESULTS)
-    names = [name for name in [*OURS, *PEERS] if not options.only or {name, name.split("/")[0]} & set(options.only)]
+    names = [name for name in [*OURS, RATES, FRAMES, WRANGLING, *PEERS] if not options.only or {name, name.split("/")[0]} & set(options.only)]
     if not names:
         parser.error("there is no such run")
     results = json.loads(path.read_text()) if path.is_file() else {}

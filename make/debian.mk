@@ -5,6 +5,7 @@ GUEST ?= $(BUILD)/debian
 # Making the guest needs root. For example: make test-debian DEBIAN='shot locks'.
 test-debian: all debian-guest
 	@tools/install-packages tools/packages/package.txt
+	cmake --build $(BUILD) -j $(JOBS) --target vpd-incompatible
 	tests/debian/run --bin $(BUILD)/bin --guest $(GUEST) -j $$(($(JOBS) < 12 ? ($(JOBS) + 2) / 3 : 4)) $(DEBIAN)
 
 debian-guest: $(GUEST)/state

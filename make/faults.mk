@@ -1,4 +1,4 @@
-.PHONY: faults faults-farm faults-soak faults-rig faults-work faults-devices faults-silent-origin faults-scripts faults-programs night
+.PHONY: faults faults-farm faults-soak faults-rig faults-work faults-devices faults-autoscale faults-silent-origin faults-scripts faults-programs night
 
 # For example: make faults FAULTS='--seed 7 --transport tls'. See docs/internals/checks.md.
 faults: SIZE = default
@@ -23,6 +23,10 @@ faults-work: faults-programs
 
 faults-devices: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/devices.py $(FAULTS)
+
+# 100 machines, three times over. For example: make faults-autoscale FAULTS='--machines 20 --waves 1'.
+faults-autoscale: faults-programs
+	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/autoscale.py $(FAULTS)
 
 faults-silent-origin: all
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/silent_origin.py $(FAULTS)

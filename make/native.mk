@@ -1,4 +1,4 @@
-.PHONY: bench-native bench-make bench-tax
+.PHONY: bench-native bench-make bench-tax bench-launchers
 
 # For example: make bench-native BENCH='--nodes 20 --workers 1000'.
 bench-native: all
@@ -11,3 +11,7 @@ bench-make: all
 # For example: make bench-tax BENCH='--only make find'. It needs root.
 bench-tax: all
 	bench/tax/run --bin $(BUILD)/bin $(BENCH)
+
+# For example: make bench-launchers BENCH='--only bash --frames 20000'. It needs root.
+bench-launchers: all
+	bench/launchers.py --bin $(BUILD)/bin $(BENCH)

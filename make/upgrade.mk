@@ -1,5 +1,5 @@
 .PHONY: test-upgrade
-RELEASE ?= 949b455b
+RELEASE ?= 9c80b441
 RELEASED = $(BUILD)/released-$(RELEASE)
 
 # Builds the last release from the history, and upgrades a working farm from it. Needs root.

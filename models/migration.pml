@@ -48,11 +48,14 @@ inline report(destination) {
 inline begin(destination) {
   attempts++;
   stage[me] = asking; attempt[me] = attempts; to[me] = destination;
-  post(destination, Propose, attempts, 0);
 #ifdef PARENT_NOT_TOLD
+  post(destination, Propose, attempts, 0);
   consents_left[me] = 1
 #else
-  consents_left[me] = 2;
+  if
+  :: post(destination, Propose, attempts, 0); consents_left[me] = 2
+  :: consents_left[me] = 1  // The destination has just granted it room.
+  fi;
   report(destination);
   intent[me] = version[me]
 #endif

@@ -10,6 +10,9 @@ stalled file server. `vp resume` may follow any attempt. With every rule in plac
 - a frame that was reported, and whose files are untouched, is not run again;
 - no two runs overlap.
 
+The same holds when the next attempt begins beside the frame, as under `vp run --overlap`, unless the script removes the output,
+or takes one that exists for finished. Those two must fail then, and only then, which is why that is no default.
+
 Then each rule is taken out in turn, and one of those must fail. A dead node's late writes to the output are not modelled.
 """
 import sys
@@ -17,9 +20,11 @@ from collections import deque
 from typing import Iterator, NamedTuple, Optional
 
 ATTEMPTS, MISHAPS = 3, 3
-HABITS = "none", "regenerates the input", "removes the output"  # What the script does at its top.
+CAREFUL_HABITS = "none", "regenerates the input"  # What the script does at its top.
+HABITS = *CAREFUL_HABITS, "removes the output", "skips what exists"
 RULES = ("inputs in the name", "outputs in the name", "inputs stamped first", "sync", "receipt before the exit",
-         "a file for each receipt", "no receipt after a signal", "stamps only while the exit waits", "no overlap")
+         "a file for each receipt", "no receipt after a signal", "stamps only while the exit waits")
+RULES_OF_OVERLAP = "wait before running", "wait before skipping", "wait for every earlier attempt"
 Name = tuple[int, int]  # A receipt's: the stamps of the input and of the output.
 
 
@@ -56,6 +61,7 @@ Steps = Iterator[tuple[str, State]]
 class Model(NamedTuple):
     habit: str
     without: str = ""
+    overlaps: bool = False
 
     def name(self, state: State, stamp_of_input: int) -> Name:
         of_output = state.output.stamp if state.output else -1
@@ -76,15 +82,21 @@ class Model(NamedTuple):
             if self.habit == "removes the output":
                 after = after._replace(output=None, is_reported=False)
             yield "top", after
-        if state.script == "need" and state.attempt > 1 and self.name(state, state.input) in state.receipts:
-            yield "skip", state._replace(script="ended")
-        elif state.script == "need":
-            frame = Frame(state.attempt, "half", state.input)
-            if self.without == "no overlap" and state.frames:
-                return  # The best that can be done beside an earlier attempt is to wait for its frame.
-            yield "run", state._replace(script="wait", frames=state.frames | {frame})
-        if state.script == "ended" and state.attempt < ATTEMPTS and (not state.frames or self.without == "no overlap"):
+        if state.script == "need":
+            yield from self.need_steps(state)
+        if state.script == "ended" and state.attempt < ATTEMPTS and (not state.frames or self.overlaps):
             yield "next attempt", state._replace(script="top", attempt=state.attempt + 1)
+
+    def need_steps(self, state: State) -> Steps:
+        oldest = state.attempt - 1 if self.without == "wait for every earlier attempt" else 1
+        is_held_up = any(frame.attempt >= oldest for frame in state.frames)
+        if self.habit == "skips what exists" and state.output:
+            yield "skip", state._replace(script="ended")
+        elif state.attempt > 1 and self.name(state, state.input) in state.receipts:
+            if not is_held_up or self.without == "wait before skipping":
+                yield "skip", state._replace(script="ended")
+        elif not is_held_up or self.without == "wait before running":
+            yield "run", state._replace(script="wait", frames=state.frames | {Frame(state.attempt, "half", state.input)})
 
     def frame_steps(self, state: State, frame: Frame) -> Steps:
         others = state.frames - {frame}
@@ -128,6 +140,8 @@ class Model(NamedTuple):
     def mishaps(self, before: State) -> Steps:
         state = before._replace(mishaps=before.mishaps + 1)
         yield "script lost", state._replace(script="ended")
+        if self.habit == "skips what exists":
+            return  # Any other mishap misleads such a script, as it does on one machine.
         yield "input edited", state._replace(input=state.input + 1, is_reported=False)
         output = state.output
         torn = output._replace(halves=(None, None)) if output and not output.is_synced else output
@@ -172,6 +186,8 @@ def fault_in(before: State, step: str, after: State) -> Optional[str]:
         return "two runs overlap"
     if step == "skip" and (not after.output or after.output.halves != (after.input, after.input)):
         return "a wrong frame is skipped"
+    if step == "skip" and after.frames:
+        return "a frame that is still running is skipped"
     if step == "run" and before.is_reported:
         return "a reported frame is run again"
     return None
@@ -183,8 +199,13 @@ def main() -> int:
         states, fault = Model(habit).search()
         print(f"the script's habit is '{habit}': {fault or f'all holds in {states} states'}")
         is_sound &= fault is None
-    for rule in RULES:
-        fault = next(filter(None, (Model(habit, rule).search()[1] for habit in HABITS)), None)
+        states, fault = Model(habit, overlaps=True).search()
+        print(f"    and with overlap: {fault or f'all holds in {states} states'}")
+        is_sound &= (fault is None) == (habit in CAREFUL_HABITS)
+    for rule in RULES + RULES_OF_OVERLAP:
+        overlaps = rule in RULES_OF_OVERLAP
+        searches = (Model(habit, rule, overlaps).search() for habit in (CAREFUL_HABITS if overlaps else HABITS))
+        fault = next(filter(None, (fault for _, fault in searches)), None)
         print(f"without '{rule}': {fault or 'NOTHING FAILS'}")
         is_sound &= fault is not None
     return 0 if is_sound else 1

@@ -4,11 +4,13 @@
 // surrogate, and SENDER sends the signal. Nodes join and leave the node set, and any one may crash at any step.
 // No view settles: answers are kept across views, and each node answers a muster as it installs one. settle.pml has more deaths.
 //
-// Claims, and the traffic of other jobs, do not carry the wave. But a member's trap may signal a stranger, whose job then
-// sends up to HOPS messages of its own before it signals a member in turn. A group's wave is a job's that crosses from the start.
+// The wave goes ahead of a job's messages only where it is known to bear on that job. A group's wave names no job, so a node
+// learns that from a stake of its own, or from a preface. A member's trap may signal a stranger, whose job then sends
+// up to HOPS messages of its own before it signals a member in turn. After a crash, only a node whose teller has died asks anything.
 //
 // check: moves -DMOVES=3 -DFORKS=0 -DCRASHES=0
 // check: from_the_origin -DSENDER=0 -DHOME=0 -DMOVES=2 -DFORKS=0 -DCRASHES=1
+// check: whole_job -DMOVES=2 -DFORKS=0 -DCRASHES=1 -DIS_FOR_JOB=true
 // check: fork -DMOVES=2 -DFORKS=1 -DCRASHES=0
 // check: crash -DMOVES=2 -DFORKS=0 -DCRASHES=1
 // check: fork_and_crash -DMOVES=1 -DFORKS=1 -DCRASHES=1
@@ -16,6 +18,9 @@
 // refute: jobs_kept_apart -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2 -DJOBS_KEPT_APART
 // refute: crossing_not_passed_on -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2 -DCROSSING_NOT_PASSED_ON
 // refute: crossing_not_retold -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2 -DCROSSING_NOT_RETOLD
+// refute: job_not_passed_on -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2 -DJOB_NOT_PASSED_ON
+// refute: new_stake_ignored -DMOVES=2 -DFORKS=1 -DCRASHES=0 -DNEW_STAKE_IGNORED
+// refute: tracker_has_no_teller -DMOVES=1 -DFORKS=0 -DCRASHES=1 -DTRACKER_HAS_NO_TELLER
 // refute: confirmation_unprefaced -DCONFIRMATION_UNPREFACED
 // refute: late_subscriber_ignored -DLATE_SUBSCRIBER_IGNORED
 // refute: marks_stay_behind -DMARKS_STAY_BEHIND
@@ -42,6 +47,9 @@
 #ifndef HOPS
 #define HOPS 0
 #endif
+#ifndef IS_FOR_JOB
+#define IS_FOR_JOB false
+#endif
 #ifndef LEAVES_EARLY
 #define LEAVES_EARLY (CRASHES == 0)  // An idle node need not wait for the wave's end, which makes many more states.
 #endif
@@ -60,8 +68,11 @@ byte stranger = NONE;      // Where another job is acting on the signal.
 bool begun, succeeded, effect_sent;
 
 // Each node's Presence, Departures and ActiveWaves.
-bool present[N], confirmed[N], marked[N], is_active[N], crosses[N], retired[N];
-byte told[N], subscribers[N];  // Bits.
+bool present[N], confirmed[N], marked[N], is_active[N], retired[N];
+byte bears_on[N];              // OURS and THEIRS, as bits.
+byte told[N * 3];              // By node and fact: the peers that have had it, as bits.
+byte subscribers[N];           // Bits.
+byte teller[N] = NONE;
 byte departures[N * N];        // By source and destination: how many have not landed,
 byte owed[N * N];              // and how many the destination has yet to acknowledge.
 bool visited_by[N * N];        // By node and asker: a Visit that waits for departures.
@@ -70,51 +81,63 @@ bool sweeping[N], asking[N], in_doubt[N];  // A sender in doubt asks again, and 
 byte pending[N], targets[N], tenure[N], holders, askers, doubters, mustered;
 bool ghost;
 
+#define ACTIVE 0  // The facts: that the wave is active, and that it bears on our job, or on the strangers'.
+#define OURS 1
+#define THEIRS 2
+#define BEARS(job) ((bears_on[me] & BIT(job)) != 0)
 #define TRACKER (SEES_UP(0) -> 0 : 1)
 #define DEAD (!SEES_UP(0) * BIT(0) | !SEES_UP(1) * BIT(1) | !SEES_UP(2) * BIT(2))
 #define MUSTERED ((mustered | DEAD) == 7)
 #define IN_FLIGHT (departures[me * N] + departures[me * N + 1] + departures[me * N + 2] > 0)
 #define HOSTS (on[0] == me || on[MEMBERS - 1] == me)
 
-inline tell(to) {
+inline note_told(peer, fact) {
+  told[me * 3] = told[me * 3] | BIT(peer);
+  told[me * 3 + (fact)] = told[me * 3 + (fact)] | BIT(peer)
+}
+
+#ifdef CROSSING_NOT_RETOLD
+#define HAS_HAD(peer, fact) ((told[me * 3] & BIT(peer)) != 0)
+#else
+#define HAS_HAD(peer, fact) ((told[me * 3 + (fact)] & BIT(peer)) != 0)
+#endif
+inline tell(to, fact) {
   if
-  :: is_active[me] && to != me && (told[me] & BIT(to)) == 0 ->
-    told[me] = told[me] | BIT(to);
-    post(to, Wave, crosses[me], 0)
+  :: is_active[me] && to != me && !HAS_HAD(to, fact) -> note_told(to, fact); post(to, Wave, fact, 0)
   :: else -> skip
   fi
 }
 
-// A message that may reveal the doings of our job. One that reveals nobody's is a bare `post`.
-inline send(to, kind, a, b) { tell(to); post(to, kind, a, b) }
-
-inline send_for_strangers(to) {
+inline introduce(to) {
   if
-#ifndef JOBS_KEPT_APART
-  :: crosses[me] -> tell(to)
-#endif
+  :: BEARS(OURS) -> tell(to, OURS)
+  :: else -> tell(to, ACTIVE)
+  fi
+}
+
+// A message about the wave itself, or a tracker's confirmation.
+inline send(to, kind, a, b) { introduce(to); post(to, kind, a, b) }
+
+// A message that may reveal the doings of that job. One that reveals nobody's is a bare `post`.
+inline send_for(job, to, kind, a, b) {
+  if
+  :: BEARS(job) -> tell(to, job)
+  :: !BEARS(job) && me == SENDER -> tell(to, ACTIVE)
   :: else -> skip
   fi;
-  post(to, AmongStrangers, 0, 0)
+  post(to, kind, a, b)
 }
 
-inline let_cross() {
-  if
-  :: is_active[me] && !crosses[me] ->
-#ifndef CROSSING_NOT_RETOLD
-    told[me] = 0;
-#endif
-    crosses[me] = true
-  :: else -> skip
-  fi
-}
+inline bear_on(job) { bears_on[me] = bears_on[me] | (is_active[me] && job != ACTIVE -> BIT(job) : 0) }
 
 inline deliver(member) { assert(!had[member]); had[member] = true }
 
-inline activate() {
+inline activate(by) {
   if
   :: !is_active[me] && !retired[me] ->
     is_active[me] = true;
+    teller[me] = by;
+    bear_on((present[me] || IS_FOR_JOB -> OURS : ACTIVE));
     for (i : 0 .. MEMBERS - 1) {
       if
       :: on[i] == me && !marked[me] -> deliver(i)
@@ -126,28 +149,32 @@ inline activate() {
   fi
 }
 
-inline learn(crossing) {
+inline learn(fact) {
   if
-  :: !is_active[me] && !retired[me] -> activate(); post(from, Subscribe, 0, 0)
+  :: !is_active[me] && !retired[me] -> activate(from); post(from, Subscribe, 0, 0)
   :: else -> skip
   fi;
-#ifndef CROSSING_NOT_PASSED_ON
   if
-  :: crossing -> let_cross()
-  :: else -> skip
-  fi;
+#ifdef CROSSING_NOT_PASSED_ON
+  :: fact == THEIRS -> skip
 #endif
-  told[me] = told[me] | (is_active[me] && crossing == crosses[me] -> BIT(from) : 0)
+#ifdef JOB_NOT_PASSED_ON
+  :: fact == OURS -> skip
+#endif
+  :: is_active[me] -> bear_on(fact); note_told(from, fact)
+  :: else -> skip
+  fi
 }
 
-inline retire(teller) {
+inline retire(by) {
   for (i : 0 .. N - 1) {
     if
-    :: i != teller && i != me && (subscribers[me] & BIT(i)) != 0 -> post(i, Retire, 0, 0)
+    :: i != by && i != me && (subscribers[me] & BIT(i)) != 0 -> post(i, Retire, 0, 0)
     :: else -> skip
     fi
   }
-  is_active[me] = false; crosses[me] = false; retired[me] = true; told[me] = 0; subscribers[me] = 0
+  is_active[me] = false; retired[me] = true; bears_on[me] = 0; subscribers[me] = 0; teller[me] = NONE;
+  for (i : 0 .. 2) { told[me * 3 + i] = 0 }
 }
 
 inline sweep() { sweeping[me] = true; asking[me] = true; send(TRACKER, AskNodes, in_doubt[me], 0) }
@@ -170,7 +197,7 @@ inline end_pass() {
 inline acknowledge_landings() {
   for (i : 0 .. N - 1) {
     do
-    :: owed[i * N + me] > 0 -> owed[i * N + me]--; send(i, Landed, 0, 0)
+    :: owed[i * N + me] > 0 -> owed[i * N + me]--; send_for(OURS, i, Landed, 0, 0)
     :: else -> break
     od
   }
@@ -191,7 +218,11 @@ inline on_view() {
   post(TRACKER, Mustered, 0, 0);
 #ifndef NOT_ADOPTED
   if
-  :: is_active[me] -> send(TRACKER, Adopt, 0, 0)
+  :: teller[me] != NONE && !SEES_UP(teller[me]) ->
+    if
+    :: SEES_UP(SENDER) -> teller[me] = SENDER; send(SENDER, Subscribe, 0, 0)
+    :: else -> teller[me] = TRACKER; send(TRACKER, Adopt, 0, 0)
+    fi
   :: else -> skip
   fi;
 #endif
@@ -205,7 +236,11 @@ inline on_view() {
 inline arrive(member, had_it) {
   on[member] = me;
   if
-  :: !present[me] -> marked[me] = is_active[me]; claim()
+  :: !present[me] ->
+#ifndef NEW_STAKE_IGNORED
+    bear_on(OURS);
+#endif
+    marked[me] = is_active[me]; claim()
   :: else -> skip
   fi;
 #ifndef ARRIVALS_MISSED
@@ -235,7 +270,6 @@ inline on_message() {
   :: kind == Retire -> retire(from)
   :: kind == Adopt && retired[me] -> post(from, Retire, 0, 0)
   :: kind == Adopt && !retired[me] ->
-    activate();
     subscribers[me] = subscribers[me] | BIT(from);
     if
     :: !sweeping[me] -> sweep()
@@ -244,7 +278,7 @@ inline on_message() {
   :: kind == AskNodes && sent_in == view[me] -> askers = askers | BIT(from); doubters = doubters | x * BIT(from)
   :: kind == Mustered -> mustered = mustered | BIT(from)
   :: kind == NodeSet && sent_in == view[me] ->
-    activate();
+    activate(NONE);
     targets[me] = (tenure[me] == from -> targets[me] : 0);
     x = x & ~targets[me];
     asking[me] = false; in_doubt[me] = y; tenure[me] = from; pending[me] = x; targets[me] = targets[me] | x;
@@ -269,7 +303,11 @@ inline on_message() {
   :: kind == Commit -> arrive(x, y)
   :: kind == Landed && departures[me * N + from] > 0 -> departures[me * N + from]--
   :: kind == Effect -> assert((on[0] != me || had[0]) && (on[MEMBERS - 1] != me || had[MEMBERS - 1]))
-  :: kind == ToStranger -> let_cross(); stranger = me
+  :: kind == ToStranger ->
+#ifndef JOBS_KEPT_APART
+    bear_on((BEARS(OURS) -> THEIRS : ACTIVE));
+#endif
+    stranger = me
   :: kind == AmongStrangers -> stranger = me
   :: else -> skip
   fi
@@ -282,8 +320,10 @@ inline on_message() {
 #endif
 inline answer_asker(asker) {
   askers = askers & ~BIT(asker);
-#ifndef TRACKER_KEEPS_QUIET
-  activate();
+#ifdef TRACKER_HAS_NO_TELLER
+  activate(NONE);
+#elif !defined(TRACKER_KEEPS_QUIET)
+  activate(asker);
 #endif
   doubters = doubters & ~BIT(asker);
   send(asker, NodeSet, holders, HAS_GHOST)
@@ -296,9 +336,9 @@ inline move(member, to) {
   on[member] = NONE;
   departures[me * N + to]++;
 #ifdef MARKS_STAY_BEHIND
-  send(to, Commit, member, false)
+  send_for(OURS, to, Commit, member, false)
 #else
-  send(to, Commit, member, marked[me])
+  send_for(OURS, to, Commit, member, marked[me])
 #endif
 }
 
@@ -309,7 +349,7 @@ inline cause_effect(to) {
 #ifdef EFFECT_UNPREFACED
   post(to, Effect, 0, 0)
 #else
-  send(to, Effect, 0, 0)
+  send_for(OURS, to, Effect, 0, 0)
 #endif
 }
 
@@ -336,9 +376,9 @@ inline cause_effect(to) {
   STEP(MAY_MOVE(0, n), move(0, n)) \
   STEP(FORKS > 0 && MAY_MOVE(MEMBERS - 1, n), move(MEMBERS - 1, n)) \
   STEP(MAY_AFFECT(n), cause_effect(n)) \
-  STEP(HOPS > 0 && MAY_ACT, effect_sent = true; send(n, ToStranger, 0, 0)) \
-  STEP(stranger == me && (n) != me && hops < HOPS, stranger = NONE; hops++; send_for_strangers(n)) \
-  STEP(stranger == me && hops > 0 && on[MEMBERS - 1] == (n), stranger = NONE; send(n, Effect, 0, 0))
+  STEP(HOPS > 0 && MAY_ACT, effect_sent = true; send_for(OURS, n, ToStranger, 0, 0)) \
+  STEP(stranger == me && (n) != me && hops < HOPS, stranger = NONE; hops++; send_for(THEIRS, n, AmongStrangers, 0, 0)) \
+  STEP(stranger == me && hops > 0 && on[MEMBERS - 1] == (n), stranger = NONE; send_for(THEIRS, n, Effect, 0, 0))
 
 proctype Node(byte me) {
   SCRATCH;
@@ -350,7 +390,7 @@ end:
   FOR_EACH_PEER(1)
   FOR_EACH_PEER(2)
   STEP(me == SENDER && !begun, begun = true; sweep())
-  STEP(sweeping[me] && !is_active[me] && !retired[me], activate())  // A flood: the tracker is slow to answer.
+  STEP(sweeping[me] && !is_active[me] && !retired[me], activate(NONE))  // A flood: the tracker is slow to answer.
   STEP(on[0] == me && forks < FORKS, forks++; on[MEMBERS - 1] = me; had[MEMBERS - 1] = had[0])
   STEP(present[me] && confirmed[me] && !HOSTS && !IN_FLIGHT && (LEAVES_EARLY || !is_active[me]), leave())
   od

@@ -18,8 +18,8 @@ _vp() {
 		balance) words='on off' ;;
 		--place) words='auto random here' ;;
 		--signal | -s) [[ $command == kill ]] && words=$(vp kill --list | awk '{ print $2 }') ;;
-		--job | attach | wait | resume) words=$(_vp_first_column jobs) ;;
-		drain | undrain) words=$(_vp_first_column nodes) ;;
+		--job | --after | --after-any | attach | wait | resume | status) words=$(_vp_first_column jobs) ;;
+		drain | undrain | forget | tag) words=$(_vp_first_column nodes) ;;
 		esac
 	fi
 	mapfile -t COMPREPLY < <(compgen -W "$words" -- "$current")

@@ -1,8 +1,9 @@
 """Each mode takes a Farm and the options, checks every answer, and returns its figures."""
-from modes import capacity, faults, moves, shapes, signals, stopping, turnover, views, waiting
+from modes import capacity, faults, moves, phases, shapes, signals, stopping, turnover, views, waiting
 
 MODES = {
     "main": stopping.main,
+    "phases": phases.phases,
     "together": stopping.together,
     "shapes": shapes.shapes,
     "fault": faults.fault,

@@ -5,18 +5,25 @@ from concurrent.futures import ThreadPoolExecutor
 from shot import Mover, spread
 
 
+def trial(farm, options, mover):
+    """How long one shot took to launch, and to stop."""
+    shot, launch = farm.running_shot(options.workers, options.groups)
+    mover.shake(shot, 0.5) if mover else time.sleep(0.5)
+    stop = farm.stop(shot)
+    shot.verify()
+    shot.rows = []
+    return launch, stop
+
+
 def main(farm, options):
     """Launch a shot beside 39 others, aim moves at it, press Ctrl-C; then the same in mid-launch."""
     system, launches, stops, early_stops = farm.system, [], [], []
     with farm.busy():
         mover = Mover(system, farm.rng, options.moves) if system.nodes and options.moves else None
         for _ in range(options.trials):
-            shot, took = farm.running_shot(options.workers, options.groups)
-            launches.append(took)
-            mover.shake(shot, 0.5) if mover else time.sleep(0.5)
-            stops.append(farm.stop(shot))
-            shot.verify()
-            shot.rows = []
+            launch, stop = trial(farm, options, mover)
+            launches.append(launch)
+            stops.append(stop)
         for _ in range(options.trials // 3 if system.nodes else 0):
             shot, mark = farm.shot(options.workers, options.groups), farm.rng.randrange(options.workers // 2)
             shot.until(lambda: shot.pid and shot.counts[b"up"] > mark, "launch")

@@ -4,8 +4,8 @@
 //   frame report RECORDS NAME                             Its parent has seen it succeed.
 //
 // The picture has a line for each step, made from the scene. At SIGUSR1 or SIGTERM the frame keeps what it
-// has, and exits with 0, as renderers do. With VP_RESUME=1 it goes on from there. It fails on a machine that
-// has the file SICK.
+// has, and exits with 0, as renderers do. With VP_RESUME=1 it goes on from its copy in VP_CHECKPOINT. It
+// fails on a machine that has the file SICK.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -60,19 +60,25 @@ static int render(int record, int steps, const char* scene_path, const char* pic
   fclose(scene_file);
 
   const char* resume = getenv("VP_RESUME");
-  const int picture =
-      open(picture_path, O_WRONLY | O_CREAT | (resume != NULL && *resume == '1' ? 0 : O_TRUNC), 0644);
-  struct stat kept;
-  require(picture >= 0 && fstat(picture, &kept) == 0, picture_path);
-  for (int step = (int)(kept.st_size / line_size); step < steps; ++step) {
+  char work_path[4096], line[line_size + 8];
+  snprintf(work_path, sizeof work_path, "%s/work", getenv("VP_CHECKPOINT"));
+  const int work = open(work_path, O_RDWR | O_CREAT | (resume != NULL && *resume == '1' ? 0 : O_TRUNC), 0644);
+  require(work >= 0, work_path);
+  const int picture = open(picture_path, O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  require(picture >= 0, picture_path);
+  int step = 0;
+  for (; read(work, line, line_size) == line_size; ++step)
+    require(write(picture, line, line_size) == line_size, picture_path);
+  for (; step < steps; ++step) {
     struct timespec left = {0, step_ms * 1000000L};
     while (!must_stop && nanosleep(&left, &left) != 0 && errno == EINTR) continue;
     if (must_stop) break;
-    char line[line_size + 8];
     snprintf(line, sizeof line, "%06d %-24s\n", step, scene);
     require(pwrite(picture, line, line_size, (off_t)step * line_size) == line_size, picture_path);
+    require(pwrite(work, line, line_size, (off_t)step * line_size) == line_size, work_path);
     note(record, "step");
   }
+  require(close(work) == 0, work_path);
   require(close(picture) == 0, picture_path);
   require(printf("%s is %s\n", picture_path, must_stop ? "unfinished" : "done") > 0 && fflush(stdout) == 0,
           "stdout");

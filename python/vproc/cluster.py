@@ -3,15 +3,17 @@ import datetime
 import json
 import os
 import re
+import shutil
 import subprocess
 import warnings
 from signal import SIG_IGN, SIGHUP, SIGTERM, getsignal
-from typing import Any, Iterator, Optional, Sequence, Union
+from typing import Any, Iterator, Mapping, Optional, Sequence, Union
 
-from .errors import TryAgain, UsageError, error_for
-from .records import Account, Count, Frame, Job, Node, Process, Usage
+from .errors import Error, TryAgain, UsageError, error_for
+from .records import Account, Count, Frame, Job, Node, Process, Status, Usage
 
 Command = Union[str, Sequence[object]]  # Shell text, or a script or program and its arguments.
+JobName = Union[int, str]  # The ID of any of a job's attempts, or its name.
 NodeName = Union[int, str]  # A node's number, or a machine's name.
 
 
@@ -20,8 +22,12 @@ def _options(**values) -> list:
             for word in ("--" + name.replace("_", "-"), value)]
 
 
-def _launch(command: Command, needs: Sequence[str], **options) -> list:
-    return [*_options(**options), *(word for need in needs for word in ("--need", need)),
+def _repeated(option: str, values: Union[JobName, Sequence[JobName]]) -> list:
+    return [word for value in ([values] if isinstance(values, (int, str)) else values) for word in (option, value)]
+
+
+def _launch(command: Command, needs: Sequence[str], allow_loss: bool, **options) -> list:
+    return [*_options(**options), *(["--allow-loss"] if allow_loss else []), *(word for need in needs for word in ("--need", need)),
             *(["-c", command] if isinstance(command, str) else ["--", *command])]
 
 
@@ -44,37 +50,54 @@ class Cluster:
 
     def run(self, command: Command, *, input: str = "", cwd=None, place: Optional[str] = None,
             grace: Optional[float] = None, name: Optional[str] = None, retry: Optional[int] = None,
-            needs: Sequence[str] = (), account: Optional[str] = None, priority: Optional[int] = None) -> subprocess.CompletedProcess:
-        """Runs a job to its end, and gives its status and output. Any status is a result, not an error."""
-        words = _launch(command, needs, place=place, grace=grace, name=name, retry=retry, account=account, priority=priority)
-        return self._call(["run", *words], input=input, grace=2 if grace is None else float(grace), cwd=cwd)
+            needs: Sequence[str] = (), account: Optional[str] = None, priority: Optional[int] = None,
+            allow_loss: bool = False, env: Optional[Mapping[str, str]] = None) -> subprocess.CompletedProcess:
+        """Runs a job to its end, and gives its status and output. Any status is a result, not an error.
+
+        `env` is its whole environment, but for the variables by which vp finds the farm.
+        """
+        words = _launch(command, needs, allow_loss, place=place, grace=grace, name=name, retry=retry, account=account, priority=priority)
+        return self._call(["run", *words], input=input, grace=2 if grace is None else float(grace), cwd=cwd, env=env)
 
     def start(self, command: Command, *, cwd=None, place: Optional[str] = None, output=None,
               name: Optional[str] = None, retry: Optional[int] = None, needs: Sequence[str] = (),
-              account: Optional[str] = None, priority: Optional[int] = None) -> int:
-        """Starts a detached job, and gives its ID. It writes to `output`, or to vp-JOB.out in its directory."""
-        words = _launch(command, needs, place=place, output=output, name=name, retry=retry, account=account, priority=priority)
-        return int(self._output(["run", "--detach", *words], cwd=cwd))
+              account: Optional[str] = None, priority: Optional[int] = None, allow_loss: bool = False, input: str = "",
+              env: Optional[Mapping[str, str]] = None, overlap: bool = False,
+              after: Union[JobName, Sequence[JobName]] = (), after_any: Union[JobName, Sequence[JobName]] = ()) -> int:
+        """Starts a detached job, and gives its ID. It writes to `output`, or to vp-JOB.out in its directory.
 
-    def resume(self, job: int) -> int:
-        """Runs an ended job again, if it was started with `retry`. Gives the new ID, the same if asked twice."""
-        return int(self._output(["resume", job]))
+        It is queued until the jobs of `after` have succeeded, and those of `after_any` have ended. `env` is as for `run`.
+        """
+        terms = [*_repeated("--after", after), *_repeated("--after-any", after_any), *(["--overlap"] if overlap else [])]
+        words = _launch(command, needs, allow_loss, place=place, output=output, name=name, retry=retry, account=account, priority=priority)
+        return int(self._output(["run", "--detach", "--input", "-", *terms, *words], input=input, cwd=cwd, env=env))
 
-    def logs(self, job: int) -> str:
-        """What a detached job has written so far."""
-        return self._output(["logs", job])
+    def resume(self, job: JobName, redo: Union[str, Sequence[str]] = ()) -> int:
+        """Runs a detached job again whose latest attempt has ended, and gives the new ID. `redo` names frames that are done."""
+        return int(self._output(["resume", job, *_repeated("--redo", redo)]))
 
-    def wait(self, job: int, timeout: Optional[float] = None) -> Job:
+    def logs(self, job: JobName, name: Optional[str] = None) -> str:
+        """What a detached job has written so far, or with a `name` what that need has written to its --log."""
+        return self._output(["logs", "--", job, *([name] if name is not None else [])])
+
+    def status(self, job: JobName) -> Status:
+        """How far a shot has got. If needs may be missing it raises `Refused`, since the counts would be short."""
+        return self._list(Status, "status", job)[0]
+
+    def wait(self, job: JobName, timeout: Optional[float] = None) -> Job:
         """Waits until no process of the job is left."""
         try:
-            done = self._call(["wait", job, "--json"], timeout=timeout)
+            try:
+                done = self._call(["wait", job, "--json"], timeout=timeout)
+            except subprocess.TimeoutExpired:  # A short time may have run out before vp could ask.
+                done = self._call(["wait", job, "--json", "--no-hang"], timeout=5)
         except subprocess.TimeoutExpired:
-            raise TryAgain(f"job {job} has not ended after {timeout} s") from None
+            raise TryAgain(f"the cluster has not said whether job {job} has ended") from None
         if not done.stdout:  # Otherwise the status is the job's own.
             raise error_for(done.returncode, done.stderr)
         return Job.of(json.loads(done.stdout)[0])
 
-    def processes(self, *, job: Optional[int] = None, pid: Optional[int] = None) -> list[Process]:
+    def processes(self, *, job: Optional[JobName] = None, pid: Optional[int] = None) -> list[Process]:
         return self._list(Process, "ps", *_options(job=job, pid=pid))
 
     def nodes(self) -> list[Node]:
@@ -83,30 +106,39 @@ class Cluster:
     def jobs(self) -> list[Job]:
         return self._list(Job, "jobs")
 
-    def job(self, job: int) -> Job:
+    def job(self, job: JobName) -> Job:
         return self._list(Job, "jobs", job)[0]
 
-    def frames(self, job: int, state: Optional[str] = None) -> list[Frame]:
-        """Every attempt of the job's `need` commands. If some may be missing, it says so with a `RuntimeWarning`."""
-        return self._recall(Frame, "frames", job, *_options(state=state))
+    def frames(self, job: Optional[JobName] = None, state: Optional[str] = None, *, latest: bool = False,
+               machine: Optional[str] = None) -> list[Frame]:
+        """Every attempt of the job's `need` commands, or with `latest` one for each need. With no job, those that are running.
 
-    def failures(self, job: int) -> list[Frame]:
+        If some may be missing, it says so with a `RuntimeWarning`.
+        """
+        words = [*([job] if job is not None else []), *(["--latest"] if latest else []), *_options(state=state, machine=machine)]
+        return self._recall(Frame, "frames", *words)
+
+    def failures(self, job: JobName) -> list[Frame]:
         return self.frames(job, "failed")
 
     def usage(self, since: Union[str, datetime.date, None] = None, by: str = "user") -> list[Usage]:
         """Core-hours by user, account or job, since a time such as "12h", or a date or datetime. It warns as `frames` does."""
         return self._recall(Usage, "usage", *_options(since=since, by=by))
 
-    def priority(self, job: int, priority: int) -> None:
+    def priority(self, job: JobName, priority: int) -> None:
         self._output(["priority", job, priority])
 
-    def limit(self, job: int, *, cores: Union[int, str, None] = None, memory: Union[int, str, None] = None) -> None:
+    def limit(self, job: JobName, *, cores: Union[int, str, None] = None, memory: Union[int, str, None] = None) -> None:
         """Sets the most cores that the job may hold, or the memory of each need that has yet to begin. "none" lifts either."""
         self._output(["limit", job, *_options(cores=cores, memory=memory)])
 
-    def requeue(self, pid: int) -> None:
-        """Ends that attempt of a `need --retry`, and queues another."""
-        self._output(["requeue", pid])
+    def requeue(self, pid: JobName, *names: str) -> None:
+        """Ends that attempt of a `need --retry`, and queues another. With `names`, starts those frames of that job afresh."""
+        self._output(["requeue", pid, *names])
+
+    def skip(self, job: JobName, name: str, *more: str) -> None:
+        """Gives up frames that are held, queued or running, such as "beauty.40-60,99". Their parents get 0."""
+        self._output(["skip", job, name, *more])
 
     def accounts(self) -> list[Account]:
         return self._list(Account, "share")
@@ -128,7 +160,7 @@ class Cluster:
         self._output(["count", name, "--remove"])
 
     def kill(self, pid: Optional[int] = None, *, group: Optional[int] = None, session: Optional[int] = None,
-             job: Optional[int] = None, signal: Union[int, str] = "TERM", request_id: Optional[str] = None,
+             job: Optional[JobName] = None, signal: Union[int, str] = "TERM", request_id: Optional[str] = None,
              timeout: Optional[float] = None) -> None:
         """Signals a process, group, session or job. On return, each member has had the signal once."""
         if [pid, group, session, job].count(None) != 3:
@@ -178,12 +210,17 @@ class Cluster:
                 watcher.terminate()
 
     def _call(self, words: list, input: str = "", timeout: Optional[float] = None, grace: Optional[float] = None,
-              **options) -> subprocess.CompletedProcess:
+              env: Optional[Mapping[str, str]] = None, **options) -> subprocess.CompletedProcess:
         """The streams are decoded here, since subprocess would also change their line endings."""
         words = [word if isinstance(word, bytes) else str(word) for word in words]
-        with subprocess.Popen([self._vp, *words], env={**os.environ, **self._variables},
-                              stdin=subprocess.PIPE if input else subprocess.DEVNULL,
-                              stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options) as vp:
+        farm = {name: os.environ[name] for name in ("VP_CLUSTER", "VP_NODE", "VP_TICKET") if name in os.environ}
+        variables = {**(os.environ if env is None else {**farm, **env}), **self._variables}
+        program = self._vp if env is None else shutil.which(self._vp) or self._vp  # By our PATH, and not the job's.
+        heard_fd, told_fd = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)  # A Python built for an old glibc has no memfd_create.
+        with open(heard_fd, "rb", buffering=0) as heard, open(told_fd, "wb") as told, \
+                subprocess.Popen([program, *words], env={**variables, "VP_STATUS_FD": str(told.fileno())},
+                                 stdin=subprocess.PIPE if input else subprocess.DEVNULL, pass_fds=[told.fileno()],
+                                 stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options) as vp:
             try:
                 stdout, stderr = vp.communicate(os.fsencode(input) or None, timeout)
             except KeyboardInterrupt:
@@ -192,7 +229,11 @@ class Cluster:
                 raise
             finally:
                 vp.kill()
-        return subprocess.CompletedProcess(vp.args, vp.returncode, os.fsdecode(stdout), os.fsdecode(stderr))
+            # subprocess gives 0 for a child that it could not collect, as when SIGCHLD is ignored.
+            status = vp.returncode or heard.read(16)
+        if not status:
+            raise Error(f"vp has ended with no status: {os.fsdecode(stderr)}")
+        return subprocess.CompletedProcess(vp.args, int(status), os.fsdecode(stdout), os.fsdecode(stderr))
 
     def _output(self, words: list, **options) -> str:
         done = self._call(words, **options)

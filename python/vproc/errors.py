@@ -28,5 +28,6 @@ def error_for(status: int, complaint: str) -> Error:
     """The error behind one of vp's exit statuses."""
     message = complaint.strip().removeprefix("vp: ") or f"vp ended with status {status}"
     if status == 1:
-        return NoSuchProcess(message) if "no such process" in message or "no such job" in message else Refused(message)
+        is_missing = any(words in message for words in ("no such process", "no such job", "no job has that name"))
+        return NoSuchProcess(message) if is_missing else Refused(message)
     return {2: UsageError, 75: TryAgain}.get(status, Error)(message)

@@ -51,7 +51,7 @@ class Job(Record):
     job: int
     name: Optional[str]
     user: str
-    state: str  # running or finished
+    state: str  # queued, running or finished
     status: Optional[int]
     reason: Optional[str]  # Such as "exited" or "killed by node failure".
     queued: Optional[int]  # Its `need` commands that wait for room. None while no coordinator answers.
@@ -82,7 +82,7 @@ class Frame(Record):
     pid: int
     name: Optional[str]
     attempt: int
-    state: str  # queued, running, done or failed
+    state: str  # queued, running, held, done, skipped or failed
     node: Optional[int]
     machine: Optional[str]
     queued: str
@@ -98,6 +98,7 @@ class Frame(Record):
     cpu_seconds: Optional[float]
     log: Optional[str]
     command: str
+    job: Optional[int] = None
 
     @classmethod
     def of(cls, row: dict) -> "Frame":
@@ -108,6 +109,27 @@ class Frame(Record):
 
 
 Failure = Frame
+
+
+@dataclasses.dataclass(frozen=True)
+class Status(Record):
+    """A shot, over all its job's attempts. Each need counts once, by its latest state."""
+    job: int  # The first attempt.
+    latest: int
+    name: Optional[str]
+    user: str
+    state: str  # queued, running or finished
+    status: Optional[int]
+    frames: int  # The sum of the next six.
+    queued: int
+    running: int
+    held: int
+    done: int
+    skipped: int
+    failed: int
+    eta_seconds: Optional[int]
+    waiting_for: Optional[str]
+    unfinished: list[str]  # The names of those that are neither done nor skipped.
 
 
 @dataclasses.dataclass(frozen=True)

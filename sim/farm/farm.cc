@@ -6,21 +6,25 @@
 namespace vproc::sim {
 
 struct Farm::Layers {
-  Layers(Disk& disk, Node& node)
-      : files(disk, disk, std::bind_front(&Node::submit, &node)),
+  Layers(Disk& disk, Node& node, std::unique_ptr<KeptLauncher> made)
+      : keepers(std::move(made)),
+        files(disk, disk, std::bind_front(&Node::submit, &node)),
         streams(node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files),
-        shell(node.timers(), streams, node.room(), nullptr) {}
+        shell(node.timers(), streams, node.room(), nullptr, {.keepers = keepers.get()}) {}
 
+  std::unique_ptr<KeptLauncher> keepers;
   MemoryFiles files;
   Streams streams;
   ShellHost shell;
 };
 
-Farm::Farm(const ClusterOptions& options, std::function<void(Node&)> watch)
-    : watch_(std::move(watch)), cluster_(options, [this](Node& node) { return equip(node); }) {}
+Farm::Farm(const ClusterOptions& options, std::function<void(Node&)> watch, MakeKeepers make_keepers)
+    : watch_(std::move(watch)),
+      make_keepers_(std::move(make_keepers)),
+      cluster_(options, [this](Node& node) { return equip(node); }) {}
 
 std::shared_ptr<Farm::Layers> Farm::equip(Node& node) {
-  auto layers = std::make_shared<Layers>(disk_, node);
+  auto layers = std::make_shared<Layers>(disk_, node, make_keepers_(node));
   node.kernel().add_host(HostKind::shell, layers->shell);
   node.kernel().hooks().leader_exited = [this](const LeaderExit& exit) { statuses_[exit.job] = exit.status; };
   node.room().matcher().settings_of = [this](JobId job) { return settings_[job]; };
@@ -33,8 +37,13 @@ void Farm::submit(Shot shot, std::function<void(JobId)> started) {
   cluster_.on(at, [this, shot = std::move(shot), started = std::move(started)](Node& node) {
     auto leader = cluster_.layers<Layers>(shot.node).shell.start(
         {.arguments = {"vsh", "-c", shot.script}, .directory = "/tmp", .niceness = shot.niceness});
-    const Result<Vproc*> process =
-        node.kernel().start_job({.uid = shot.user, .account = shot.account}, std::move(leader));
+    const Result<Vproc*> process = node.kernel().start_job({.uid = shot.user,
+                                                            .is_detached = shot.attempt != 0,
+                                                            .attempt = shot.attempt,
+                                                            .receipts = shot.attempt != 0 ? "/receipts" : "",
+                                                            .account = shot.account,
+                                                            .may_overlap = shot.attempt != 0},
+                                                           std::move(leader));
     if (!process) return;
     settings_[(*process)->job().id].priority.value = shot.priority;
     started((*process)->job().id);

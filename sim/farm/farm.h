@@ -11,8 +11,10 @@ namespace vproc::sim {
 class Farm {
  public:
   // `watch` is called for each new incarnation, to set its hooks.
+  using MakeKeepers = std::function<std::unique_ptr<KeptLauncher>(Node&)>;
   explicit Farm(
-      const ClusterOptions& options, std::function<void(Node&)> watch = [](Node&) {});
+      const ClusterOptions& options, std::function<void(Node&)> watch = [](Node&) {},
+      MakeKeepers make_keepers = [](Node&) { return nullptr; });
 
   Cluster& cluster() { return cluster_; }
 
@@ -23,6 +25,7 @@ class Farm {
     int niceness = 0;
     std::string account;
     room::Priority priority = 0;
+    std::uint32_t attempt = 0;  // Unless it is 0, of the one detached job, which may overlap.
   };
   // `started` is not called if the node dies first, or is not ready.
   void submit(
@@ -47,6 +50,7 @@ class Farm {
   std::shared_ptr<Layers> equip(Node& node);
 
   std::function<void(Node&)> watch_;
+  MakeKeepers make_keepers_;
   Disk disk_;
   std::map<JobId, Status> statuses_;
   std::map<JobId, room::JobSettings> settings_;

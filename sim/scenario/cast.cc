@@ -195,7 +195,10 @@ NodeId Cast::take_node(Words& words, NodeId near) {
   const int nodes = testbed_->cluster().options().nodes;
   if (words.skip("any")) return testbed_->cluster().any_node();
   if (words.skip("near")) return static_cast<NodeId>((number_of(near) + random.between(0, 3)) % nodes + 1);
-  return static_cast<NodeId>(words.number());
+  if (!words.skip("seatless")) return static_cast<NodeId>(words.number());
+  std::uint16_t first = 1;
+  while (std::ranges::count(testbed_->cluster().view().coordinators, NodeId{first}) != 0) ++first;
+  return NodeId{first};
 }
 
 void Cast::done(const Process& process, const Action&, const Outcome& outcome) {

@@ -133,6 +133,7 @@ class Stage {
     const NodeId node = cast_.take_node(words);
     if (fault == "crash") return cluster_.crash(node);
     if (fault == "restart") return cluster_.restart(node);
+    if (fault == "replace") return replace(node);
     if (fault == "pause") return cluster_.pause(node);
     if (fault == "resume") return cluster_.resume(node);
     if (fault == "isolate") return cluster_.isolate(node);
@@ -143,6 +144,23 @@ class Stage {
     if (fault == "cut") return cluster_.network().cut(node, other);
     if (fault == "slow") return cluster_.network().slow(node, other, words.number() * 1ms);
     words.reject("a known command");
+  }
+
+  // The node's machine is lost and forgotten, and a new one takes its number at once.
+  void replace(NodeId lost) {
+    cluster_.crash(lost);
+    const auto is_forgotten = std::make_shared<bool>(false);
+    const std::string machine = fmt::format("host{}", cluster_.network().host_of(lost));
+    for (const Duration end = cluster_.now() + 30s; !*is_forgotten && cluster_.now() < end;
+         testbed_.run_for(100ms)) {
+      const NodeId asked = cluster_.any_node();
+      cluster_.on(asked, [=, this](Node& node) {
+        const RecordEdit edit{.node = lost, .forgets = true, .made_in = node.roster().view().number};
+        *is_forgotten |= cluster_.membership(asked).edit_record(edit, machine).value_or(0) != 0;
+      });
+    }
+    PROMISE(world_, sabotaged_ || *is_forgotten, "node {} was not forgotten", number_of(lost));
+    cluster_.restart(lost);
   }
 
   // No way leads round these two, and heartbeats still pass.
@@ -189,9 +207,10 @@ class Stage {
   void expect(Words& words) {
     const std::string line(words.rest());
     if (words.skip("messages")) {
-      PROMISE(world_, messages() <= words.number(), "expected at most so many {}, but there were {}", line,
-              messages());
-      return;
+      const int most = words.number();
+      const int sent = words.empty() ? messages() : messages_named(words.next());
+      PROMISE(world_, sent <= most, "expected at most so many {}, but there were {}", line, sent);
+      return words.finish();
     }
     if (words.skip("answers")) {
       PROMISE(world_, !clients_.unanswered(), "expected answers, but {} has none", *clients_.unanswered());
@@ -216,6 +235,11 @@ class Stage {
   int messages() const {
     return std::accumulate(sent_.begin(), sent_.end(), 0,
                            [](int sum, const auto& kind) { return sum + kind.second; });
+  }
+
+  int messages_named(std::string_view name) const {
+    const auto kind = sent_.find(name);
+    return kind != sent_.end() ? kind->second : 0;
   }
 
   void report(std::string_view label) {

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/callbacks.h"
+#include "base/only_at_home.h"
 #include "streams/protocol.h"
 
 namespace vproc::sim {
@@ -132,9 +133,10 @@ class MemoryFiles::OpenFile final : public File {
   std::map<std::uint64_t, std::string> aside_;  // Each RestOfWrite that has come ahead.
 };
 
-void MemoryFiles::open(const Job&, std::string path, int flags, std::uint32_t,
+void MemoryFiles::open(const Job& job, std::string path, int flags, std::uint32_t,
                        FileCallback<std::shared_ptr<File>> done) {
   const auto refuse = [&](int error) { answer(std::move(done), tl::unexpected(error)); };
+  if (path == file_at_home && !is_home_of(job)) return refuse(only_at_home);
   auto inode = disk_for(path).find(path);
   if (disk_for(path).list(path)) return refuse(EISDIR);
   if (inode != nullptr && (flags & O_EXCL) != 0) return refuse(EEXIST);
@@ -161,7 +163,9 @@ void MemoryFiles::stat(const Job&, std::string path, bool, FileCallback<FileStat
 
 void MemoryFiles::access(const Job&, std::string path, int mode, FileCallback<void> done) {
   answer(std::move(done), status_of(path).and_then([&](const FileStatus& status) -> OrErrno<void> {
-    if ((mode & X_OK) != 0 && !S_ISDIR(status.mode)) return tl::unexpected(EACCES);
+    const auto file = disk_for(path).find(path);
+    const bool may_run = S_ISDIR(status.mode) || (file != nullptr && file->bytes.starts_with("#!"));
+    if ((mode & X_OK) != 0 && !may_run) return tl::unexpected(EACCES);
     return {};
   }));
 }
@@ -189,24 +193,30 @@ void MemoryFiles::home_of(const Job&, std::string, FileCallback<std::string> don
 void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::Reply> done) {
   OrErrno<local::Reply> reply = local::Reply{};
   std::visit(
-      Overloaded{[&](const local::Look& look) {
-                   for (const Thing& thing : look.things)
-                     reply->exist.push_back(thing.kind != Thing::Kind::file || status_of(thing.name) ? 1 : 0);
-                 },
-                 [](const local::TestLock&) {},
-                 [&](const local::Stamp& stamp) {
-                   for (const std::string& name : stamp.files) {
-                     const FileStatus file =
-                         status_of(std::filesystem::path(stamp.path) / name).value_or(FileStatus());
-                     reply->digest += encode(std::pair(file.inode, file.modified_ns));
-                   }
-                 },
-                 [&](const local::Follow& follow) { reply->paths = follow.paths; },
-                 [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
-                 [&](const local::StampRun&) { reply = tl::unexpected(ENOSYS); },
-                 [&](const local::Unlink& file) { disk_for(file.path).remove(file.path); },
-                 [&](const local::MakeReceipt&) { reply = tl::unexpected(ENOSYS); },
-                 [&](const local::Remove& removal) { own_.remove(removal.path); }},
+      Overloaded{
+          [&](const local::Look& look) {
+            for (const Thing& thing : look.things)
+              reply->exist.push_back(thing.kind != Thing::Kind::file || status_of(thing.name) ? 1 : 0);
+          },
+          [](const local::TestLock&) {},
+          [&](const local::Stamp& stamp) {
+            std::vector<std::string> each;
+            for (const std::string& name : stamp.files) {
+              const auto file = status_of(std::filesystem::path(stamp.path) / name);
+              each.push_back(file ? encode(std::pair(file->inode, file->modified_ns))
+                                  : std::string(local::Stamp::missing));
+            }
+            reply->digest = encode(each);
+          },
+          [&](const local::Follow& follow) { reply->paths = follow.paths; },
+          [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
+          [&](const local::Claim&) { reply = tl::unexpected(ENOSYS); },
+          [&](const local::AppendToLog&) { reply = tl::unexpected(ENOSYS); },
+          [&](const local::ReadLog&) { reply = tl::unexpected(ENOSYS); }, [](const local::Checkpoint&) {},
+          [](const local::ProvideFolder&) {},
+          [&](const local::Unlink& file) { disk_for(file.path).remove(file.path); },
+          [&](const local::MakeReceipt& file) { disk_for(file.path).create(file.path)->write(0, file.text); },
+          [&](const local::Remove& removal) { own_.remove(removal.path); }},
       request);
   answer(std::move(done), std::move(reply));
 }

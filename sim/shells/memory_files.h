@@ -7,7 +7,8 @@
 
 namespace vproc::sim {
 
-// Regular files only. A directory is "/", "/tmp", or any path with a file below it.
+// Regular files only, of which those with a #! line may be run. A directory is "/", "/tmp", or any path with
+// a file below it.
 class Disk {
  public:
   struct Inode {
@@ -40,6 +41,10 @@ class MemoryFiles final : public FileSystem {
   using Later = std::function<void(std::function<void()>)>;
   // `own` has the paths below `local_place`.
   static constexpr std::string_view local_place = "/local";
+  // A file there that can be opened only on the machine where the job was submitted, as one in
+  // `local_places`.
+  static constexpr std::string_view file_at_home = "/local/home";
+  std::function<bool(const Job&)> is_home_of = [](const Job&) { return true; };
   MemoryFiles(Disk& shared, Disk& own, Later later) : shared_(shared), own_(own), later_(std::move(later)) {}
 
   void open(const Job& job, std::string path, int flags, std::uint32_t mode,

@@ -24,8 +24,11 @@ struct ShellCluster::Layers {
                      ? nullptr
                      : std::make_unique<ties::Locality>(
                            node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files,
-                           ties::Places{.local = {std::string(MemoryFiles::local_place)}})),
-        shell(node.timers(), streams, node.room(), nullptr, with_locality(farm.shell_options_)) {}
+                           ties::Places{.local = {std::string(MemoryFiles::local_place)},
+                                        .at_home = {std::string(MemoryFiles::file_at_home)}})),
+        shell(node.timers(), streams, node.room(), nullptr, with_locality(farm.shell_options_)) {
+    files.is_home_of = [&node](const Job& job) { return job.submitted_on == node.roster().machine(); };
+  }
 
   ShellOptions with_locality(ShellOptions options) const {
     options.locality = locality.get();
@@ -91,7 +94,8 @@ void ShellCluster::start(const MakeLeader& make_leader, NodeId node) {
     auto& layers = cluster_.layers<Layers>(node);
     auto leader =
         make_leader(layers.streams, layers.shell, layers.streams.client_descriptors(client_.layout()));
-    job_ = here.kernel().start_job({.uid = Uid{1000}}, std::move(leader)).value()->job().id;
+    const Job job{.uid = Uid{1000}, .submitted_on = here.roster().machine()};
+    job_ = here.kernel().start_job(job, std::move(leader)).value()->job().id;
     reconnect(node, Attaching::first);
   });
   cluster_.run_until([&] { return job_ != JobId{}; }, 10s);

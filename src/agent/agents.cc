@@ -6,6 +6,8 @@
 
 #include <boost/asio/post.hpp>
 
+#include "os/self.h"
+
 namespace vproc::agent {
 namespace {
 
@@ -197,6 +199,16 @@ std::shared_ptr<AgentLink> Agents::find(JobId job) const {
   return found == links_.end() || found->second->loss() ? nullptr : found->second;
 }
 
+// The spawner has made that group the owner of the tripwire.
+std::map<pid_t, JobId> Agents::groups() const {
+  std::map<pid_t, JobId> jobs;
+  for (const auto& [job, link] : links_) {
+    f_owner_ex owner{};
+    if (fcntl(link->tripwire_.get(), F_GETOWN_EX, &owner) == 0) jobs[owner.pid] = job;
+  }
+  return jobs;
+}
+
 OrErrno<void> Agents::start_process(AgentLink& link, os::Fd agents_end) {
   if (!spawner_) {
     auto started =
@@ -213,7 +225,7 @@ OrErrno<void> Agents::start_process(AgentLink& link, os::Fd agents_end) {
   descriptors.push_back(std::move(agents_end));
   descriptors.push_back(std::move(theirs));
   descriptors.push_back(std::move(copy));
-  spawner_->send(StartAgent{link.job(), limits_.processes, cluster_}, std::move(descriptors));
+  spawner_->send(setting_for(link.job()), std::move(descriptors));
   link.tripwire_ = std::move(ours);
   return {};
 }
@@ -288,9 +300,7 @@ void Agents::sweep_later() {
 }
 
 void Agents::dismiss_the_deaf() {
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  const bool are_frozen = now.tv_sec * 1s + now.tv_nsec * 1ns >= lease_deadline_;
+  const bool are_frozen = os::boot_time() >= lease_deadline_;
   std::vector<std::shared_ptr<AgentLink>> deaf;
   for (const auto& [job, link] : links_) {
     const std::uint64_t written = link->channel_->bytes_written();

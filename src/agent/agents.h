@@ -95,6 +95,9 @@ class Agents {
   OrErrno<std::shared_ptr<AgentLink>> of(const Job& job, Purpose purpose = Purpose::files);
 
   std::shared_ptr<AgentLink> find(JobId job) const;  // Null if the job has none here now.
+  // The job of each agent that is a process, by its PID, which names the process group of its programs.
+  std::map<pid_t, JobId> groups() const;
+  bool has_any() const { return !links_.empty() || !unstarted_.empty(); }
   Permits& permits() { return permits_; }
   // The listener is asked to let go of the agent of a job that has no programs here, and says if it may.
   void on_shortage(std::function<void(JobId, bool& may_end)> listener) { let_go_ = std::move(listener); }
@@ -118,6 +121,13 @@ class Agents {
   void give_farm_tmp(int space, std::string cluster) {
     farm_tmp_ = space;
     cluster_ = std::move(cluster);
+  }
+  std::function<std::vector<std::string>(const Job&)> covered_for = [](const Job&) {
+    return std::vector<std::string>();
+  };
+
+  StartAgent setting_for(const Job& job) const {
+    return {job, limits_.processes, cluster_, covered_for(job)};
   }
 
   const UserLimits& limits() const { return limits_; }

@@ -22,6 +22,7 @@ struct StartAgent {
   Job job;
   std::uint64_t most_processes = 0;  // For the user on this machine. 0 leaves it to the spawner.
   std::string cluster;  // Names the job's own folders. If it is empty, the job has the machine's mounts.
+  std::vector<std::string> covered;  // See spawner/cover.h.
 };
 
 // Only if `pid` is in the process group of that job's agent.
@@ -47,7 +48,7 @@ struct StartHelper {
   Duration clock_lead{};
 };
 // Or this, which is answered in the same way. That helper stays root, sends what os::find_close_watches gives
-// in parcels that are each an encoded vector, and ends.
+// in parcels that are each an encoded vector, then an empty one, and ends.
 struct FindCloseWatches {};
 using AgentsRequest = std::variant<StartHelper, FindCloseWatches>;
 

@@ -19,7 +19,8 @@ struct File {
   bool is_exposed = false;
 };
 
-std::vector<File> files_of(const history::Shelfmark& book, std::uint32_t job, WallTime since) {
+std::vector<File> files_of(const history::Shelfmark& book, std::uint32_t job, WallTime since,
+                           bool with_needs) {
   std::vector<File> files;
   for (const auto& [began, volume] : Volume::list(book, job)) {
     if (!volume.was_written_since(since)) continue;
@@ -29,6 +30,10 @@ std::vector<File> files_of(const history::Shelfmark& book, std::uint32_t job, Wa
     };
     add(volume.path_of_reckoning());  // First, so that a copy has all the attempts that it counts.
     for (const ViewNumber term : volume.terms) add(volume.path_of(term));
+    if (with_needs) {
+      const Volume needs = volume.of_needs();
+      for (const ViewNumber term : needs.terms) add(needs.path_of(term));
+    }
   }
   return files;
 }
@@ -43,7 +48,7 @@ std::string list_files(const history::Shelfmark& book, const history::Excerpt& w
   std::string list;
   for (auto job = std::ranges::upper_bound(jobs, wanted.offset);
        job != jobs.end() && list.size() < history::Excerpt::longest; ++job) {
-    for (const File& file : files_of(book, *job, wanted.since))
+    for (const File& file : files_of(book, *job, wanted.since, wanted.job != 0))
       list.append(file.path).append(file.is_exposed ? history::Excerpt::exposed_mark : "").append("\n");
   }
   return list;
@@ -54,7 +59,7 @@ std::string list_files(const history::Shelfmark& book, const history::Excerpt& w
 std::string read_excerpt(const history::Shelfmark& book, const history::Excerpt& wanted) {
   if (wanted.file.empty()) return list_files(book, wanted);
   if (!is_there_and_trusted(book.folder, book.writer) ||
-      std::ranges::count(files_of(book, wanted.job, {}), wanted.file, &File::path) == 0)
+      std::ranges::count(files_of(book, wanted.job, {}, true), wanted.file, &File::path) == 0)
     throw std::runtime_error("the history has no such file, or another coordinator has just taken it over");
   const fs::path path = fs::path(book.folder) / wanted.file;
   // It may have been replaced since, and the client is given only what anybody may read.

@@ -37,8 +37,10 @@ constexpr auto fields = std::to_array<Field>({
     {"exact", &Frame::exact}, {"cores", &Frame::cores}, {"memory", &Frame::memory},
     {"peak_memory", &Frame::peak_memory}, {"cpu_seconds", &Frame::cpu_seconds},
     {"log", &Frame::log}, {"command", &Frame::command}, {"written_off", &Frame::written_off},
-    {"parked", &Frame::parked}});
+    {"parked", &Frame::parked}, {"lingered", &Frame::lingered}, {"need", &Frame::need},
+    {"digest", &Frame::digest}, {"frames", &Frame::frames}, {"output", &Frame::output}});
 // clang-format on
+constexpr std::size_t optional_fields = 7;  // The last. A line has them only if they are set.
 
 // Fills a Frame as the line is scanned, which is several times quicker than to build a tree. It skips the
 // fields that it does not know.
@@ -91,6 +93,9 @@ class Filler {
 };
 
 std::string_view state_of(const Attempt& attempt) {
+  if (attempt.kind != Attempt::Kind::attempt)
+    return attempt.kind == Attempt::Kind::enrolled ? "enrolled" : "reused";
+  if (attempt.is_skipped && attempt.status == Status::exited(0)) return "skipped";
   if (attempt.status) return attempt.status == Status::exited(0) ? "done" : "failed";
   return attempt.started && !attempt.is_away ? "running" : "queued";
 }
@@ -117,12 +122,18 @@ Frame Frame::of(const history::JobFacts& job, std::string_view user, const Attem
               .cpu_seconds = static_cast<double>(attempt.cpu_us) / 1e6,
               .log = need.log,
               .command = attempt.command,
-              .written_off = attempt.is_written_off};
+              .written_off = attempt.is_written_off,
+              .lingered = std::chrono::duration<double>(attempt.lingered).count(),
+              .need = need.origin != Pid() ? text_of(need.origin) : "",
+              .digest = need.digest,
+              .output = need.output};
+  if (need.frames && need.frames->last != need.frames->first)
+    frame.frames = static_cast<std::uint64_t>(need.frames->last - need.frames->first) + 1;
   if (attempt.node != no_node) frame.node = number_of(attempt.node);
   if (need.memory != 0) frame.memory = need.memory;
   for (const auto& [from, to] : attempt.parkings)
     frame.parked += fmt::format("{}{}/{}", frame.parked.empty() ? "" : " ", text_of(from), text_of(to));
-  if (!attempt.status) return frame;
+  if (!attempt.status || attempt.kind == Attempt::Kind::enrolled) return frame;
   frame.ended = text_of(attempt.as_of);
   frame.status = attempt.status->shell_code();
   frame.reason = attempt.status->reason();
@@ -149,17 +160,22 @@ std::string Frame::line() const {
     line.append(line.empty() ? "{\"" : ",\"").append(field.name).append("\":");
     std::visit([&](auto member) { append(this->*member); }, field.member);
   };
-  std::ranges::for_each(std::span(fields).first(fields.size() - 2), append_field);
-  if (written_off) append_field(fields[fields.size() - 2]);
-  if (!parked.empty()) append_field(fields.back());
+  static const Frame blank;
+  std::ranges::for_each(std::span(fields).first(fields.size() - optional_fields), append_field);
+  for (const Field& field : std::span(fields).last(optional_fields)) {
+    if (std::visit([&](auto member) { return this->*member != blank.*member; }, field.member))
+      append_field(field);
+  }
   if (const std::string hex = hex_unless_utf8(log); !hex.empty())
     line += fmt::format(R"(,"log_hex":"{}")", hex);
   return line + "}\n";
 }
 
 Standing Frame::standing() const {
+  if (state == "enrolled") return Standing::enrolled;
+  if (state == "reused") return Standing::reused;
   static const std::string lost = Status::node_failure().reason();
-  return standing_of({status.has_value(), reason == lost, !exact, written_off});
+  return standing_of({status.has_value(), reason == lost, !exact, written_off, lingered != 0});
 }
 
 WallTime Frame::parked_before(WallTime time) const {
@@ -173,8 +189,13 @@ WallTime Frame::parked_before(WallTime time) const {
   return sum;
 }
 
+std::string text_of(Pid origin) { return fmt::format("{}.{}", origin.number, origin.birth); }
+
 std::string text_of(WallTime time) {
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{time / 1s}), time.count() % 1000);
+  thread_local std::pair<WallTime, std::string> last;  // A shot's frames are queued many at a time.
+  if (last.second.empty() || last.first != time)
+    last = {time, fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{time / 1s}), time.count() % 1000)};
+  return last.second;
 }
 
 std::optional<WallTime> time_in(const std::string& text) {

@@ -11,6 +11,7 @@
 
 #include "annals/excerpt.h"
 #include "annals/writer.h"
+#include "os/history_user.h"
 #include "os/self.h"
 
 namespace vproc::annals {
@@ -87,7 +88,7 @@ Pen::~Pen() { rest(); }
 
 history::Shelfmark Pen::shelfmark() const {
   if (!public_key_) public_key_ = public_key_of(secret_);
-  return {folder_, Uid{::geteuid()}, *public_key_};
+  return {folder_, Uid{::geteuid() == 0 ? os::history_user : ::geteuid()}, *public_key_};
 }
 
 template <class Order>

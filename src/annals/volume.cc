@@ -1,10 +1,13 @@
 #include "annals/volume.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <deque>
 #include <fstream>
+#include <future>
 #include <sstream>
 #include <system_error>
 
@@ -28,6 +31,8 @@ bool is_nobodys(const fs::path& path) {
   struct stat found {};
   return ::stat(path.c_str(), &found) != 0 || is_nobodys(found);
 }
+
+std::string_view extension_of(Volume::Part part) { return part == Volume::Part::needs ? ".needs" : ".jsonl"; }
 
 bool is_farms(const struct stat& found, Uid writer) {
   return found.st_uid == 0 || Uid{found.st_uid} == writer;
@@ -71,6 +76,39 @@ std::string read_sealed(const Volume& volume, std::istream& file, bool has_ended
     damaged += std::ranges::count(std::string_view(text).substr(found.sound), '\n');
   text.resize(found.sound);
   return text;
+}
+
+struct Parsed {
+  std::vector<Frame> frames;
+  std::size_t damaged = 0;
+};
+
+Parsed parse_lines(const std::string& lines) {
+  Parsed parsed;
+  parsed.frames.reserve(std::ranges::count(lines, '\n'));
+  // A last line with no newline is still being written.
+  for (std::size_t start = 0, end = 0; (end = lines.find('\n', start)) != std::string::npos;
+       start = end + 1) {
+    std::optional<Frame> frame = Frame::parse(std::string_view(lines).substr(start, end - start));
+    if (frame) parsed.frames.push_back(std::move(*frame));
+    parsed.damaged += frame ? 0 : 1;
+  }
+  return parsed;
+}
+
+// Parsing is most of a reader's work, so the next pieces of a long file are parsed by other threads.
+void parse_in_pieces(std::istream& file, const std::function<void(Parsed)>& take) {
+  constexpr std::size_t piece_size = 256 << 10, most_ahead = 4;
+  for (std::deque<std::future<Parsed>> ahead; file || !ahead.empty(); ahead.pop_front()) {
+    while (file && ahead.size() < most_ahead) {
+      std::string lines(piece_size, '\0');
+      lines.resize(file.read(lines.data(), std::ssize(lines)).gcount());
+      if (std::string rest; std::getline(file, rest) && !file.eof()) lines += rest + '\n';
+      const auto policy = file ? std::launch::async | std::launch::deferred : std::launch::deferred;
+      ahead.push_back(std::async(policy, parse_lines, std::move(lines)));
+    }
+    take(ahead.front().get());
+  }
 }
 
 }  // namespace
@@ -127,36 +165,42 @@ std::vector<std::uint32_t> Volume::jobs_in(const history::Shelfmark& book) {
   return jobs;
 }
 
-std::map<WallTime, Volume> Volume::list(const history::Shelfmark& book, std::uint32_t job) {
+std::map<WallTime, Volume> Volume::list(const history::Shelfmark& book, std::uint32_t job, Part part) {
   std::map<WallTime, Volume> volumes;
   const fs::path folder = Volume{book, job}.folder();
   if (!is_there_and_trusted(folder, book.writer)) return volumes;
   const bool is_exposed = book.is_exposed || is_nobodys(book.folder) || is_nobodys(folder);
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const fs::path name = entry.path().stem();
-    if (entry.path().extension() != ".jsonl" || !name.has_extension()) continue;
+    if (entry.path().extension() != extension_of(part) || !name.has_extension()) continue;
     const auto began = parse_number<std::int64_t>(name.stem().native());
     const auto term = parse_number<ViewNumber>(name.extension().native().substr(1));
     if (began && term)
-      volumes.try_emplace(WallTime(*began), Volume{book, job, WallTime(*began), {}, is_exposed})
+      volumes.try_emplace(WallTime(*began), Volume{book, job, WallTime(*began), {}, is_exposed, part})
           .first->second.terms.insert(*term);
   }
   return volumes;
 }
 
 void Volume::list_again() {
-  const Volume listed = list(book, job)[began];
+  const Volume listed = list(book, job, part)[began];
   terms = listed.terms;
   is_exposed |= listed.is_exposed;
 }
 
+Volume Volume::of_needs() const {
+  Volume needs{book, job, began, {}, is_exposed, Part::needs};
+  needs.list_again();
+  return needs;
+}
+
 fs::path Volume::folder() const { return fs::path(book.folder) / std::to_string(job); }
 fs::path Volume::path_of(ViewNumber term) const {
-  return folder() / fmt::format("{}.{}.jsonl", began.count(), term);
+  return folder() / fmt::format("{}.{}{}", began.count(), term, extension_of(part));
 }
 fs::path Volume::path_of_reckoning() const { return folder() / fmt::format("{}.end", began.count()); }
 
-std::string Volume::subject_of_attempts() const { return fmt::format("{} {}", job, began.count()); }
+std::string Volume::subject() const { return fmt::format("{} {}", job, began.count()); }
 
 std::optional<history::Reckoning> Volume::reckoning() const {
   if (!is_there_and_trusted(path_of_reckoning(), book.writer)) return std::nullopt;
@@ -179,7 +223,7 @@ bool Volume::was_written_since(WallTime time) const {
          (::stat(path_of_reckoning().c_str(), &found) == 0 && is_recent());
 }
 
-std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Frame)>& visit) {
+std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Frame&&)>& visit) {
   constexpr int most_tries = 5;
   const bool has_ended = is_there_and_trusted(path_of_reckoning(), book.writer);
   auto files = open_all(*this);
@@ -190,31 +234,30 @@ std::size_t Volume::read(std::vector<Frame> known, const std::function<void(Fram
   }
   // No attempt is twice in one file. So only the known need be kept, unless there are several.
   std::map<Frame::Key, Frame> best;
-  const auto keep = [&](Frame frame) {
+  const auto keep = [&](Frame&& frame) {
     const auto [kept, is_new] = best.try_emplace(frame.key());
     if (is_new || frame.standing() > kept->second.standing()) kept->second = std::move(frame);
   };
-  for (Frame& frame : known) keep(std::move(frame));
+  absl::flat_hash_set<std::uint64_t> known_pids;
+  for (Frame& frame : known) {
+    known_pids.insert(frame.pid);
+    keep(std::move(frame));
+  }
   std::size_t damaged = has_ended && !reckoning() ? 1 : 0;
-  const auto take_lines = [&](std::istream& file) {
-    // A last line with no newline is still being written.
-    for (std::string line; std::getline(file, line) && !file.eof();) {
-      std::optional<Frame> frame = Frame::parse(line);
-      if (!frame) {
-        ++damaged;
-      } else if (files->size() > 1 || (!best.empty() && best.contains(frame->key()))) {
-        keep(std::move(*frame));
-      } else {
-        visit(std::move(*frame));
-      }
+  const auto take = [&](Parsed parsed) {
+    damaged += parsed.damaged;
+    for (Frame& frame : parsed.frames) {
+      const bool may_recur =
+          files->size() > 1 || (known_pids.contains(frame.pid) && best.contains(frame.key()));
+      may_recur ? keep(std::move(frame)) : visit(std::move(frame));
     }
   };
   for (std::ifstream& file : *files) {
     if (is_exposed) {
       std::istringstream sealed(read_sealed(*this, file, has_ended, damaged));
-      take_lines(sealed);
+      parse_in_pieces(sealed, take);
     } else {
-      take_lines(file);
+      parse_in_pieces(file, take);
     }
     if (file.bad()) throw cannot_read(folder());
   }

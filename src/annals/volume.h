@@ -2,6 +2,7 @@
 // std::runtime_error with a sentence for the user.
 //
 //   JOB/BEGAN.TERM.jsonl   its ended attempts, as written by the scribe of that term
+//   JOB/BEGAN.TERM.needs   its needs that made no attempt, if it had any, in lines of the same form
 //   JOB/BEGAN.end          its reckoning
 //
 // BEGAN is in milliseconds since 1970. A job has files of two terms only while one takes over from another.
@@ -32,30 +33,39 @@ OrErrno<os::Fd> open_trusted_folder(const std::filesystem::path& path, Uid write
 void remove_book(const history::Shelfmark& book);
 
 struct Volume {
+  enum class Part : std::uint8_t { attempts, needs };
+  static Part part_for(const Attempt& entry) {
+    return entry.kind == Attempt::Kind::attempt ? Part::attempts : Part::needs;
+  }
+
   history::Shelfmark book;
   std::uint32_t job = 0;
   WallTime began{};
   std::set<ViewNumber> terms;  // Those that had files when it was listed.
   bool is_exposed = false;     // The user `nobody` could change them, so only what is sealed counts: seal.h.
+  Part part = Part::attempts;
 
   static std::vector<std::uint32_t> jobs_in(const history::Shelfmark& book);
   // Of each job that has had this number.
-  static std::map<WallTime, Volume> list(const history::Shelfmark& book, std::uint32_t job);
+  static std::map<WallTime, Volume> list(const history::Shelfmark& book, std::uint32_t job,
+                                         Part part = Part::attempts);
   void list_again();
+  Volume of_needs() const;  // The same job's other part, newly listed.
 
   std::filesystem::path folder() const;
   OrErrno<os::Fd> open_folder() const;
   std::filesystem::path path_of(ViewNumber term) const;
   std::filesystem::path path_of_reckoning() const;
   // What the seals vouch for.
-  std::string subject_of_attempts() const;
-  std::string subject_of_reckoning() const { return subject_of_attempts() + " end"; }
+  std::string subject() const;
+  std::string subject_of_attempts() const { return subject() + (part == Part::needs ? " needs" : ""); }
+  std::string subject_of_reckoning() const { return subject() + " end"; }
 
   std::optional<history::Reckoning> reckoning() const;
   bool was_written_since(WallTime time) const;
   // Shows `visit` each attempt once, whether it is in the files or among those that are `known`. Gives the
   // number of lines that are damaged or forged.
-  std::size_t read(std::vector<Frame> known, const std::function<void(Frame)>& visit);
+  std::size_t read(std::vector<Frame> known, const std::function<void(Frame&&)>& visit);
 };
 
 }  // namespace vproc::annals

@@ -10,6 +10,7 @@
 
 #include "os/accounts.h"
 #include "os/fd.h"
+#include "os/history_user.h"
 
 namespace vproc::annals {
 namespace {
@@ -81,6 +82,16 @@ void set_aside_if_a_users(const fs::path& path, Uid writer) {
   fs::rename(path, fmt::format("{}.not-the-farms.{:08x}", path.native(), std::random_device()()), ignored);
 }
 
+// Otherwise it is a folder that only root can write or make, such as one from an earlier release.
+bool is_for_history_user(const history::Shelfmark& book) {
+  if (is_a_users(book.folder, book.writer)) return false;
+  const os::AsHistoryUser user;
+  const auto may_write = [](const fs::path& folder) {
+    return ::faccessat(AT_FDCWD, folder.c_str(), W_OK, AT_EACCESS) == 0;
+  };
+  return may_write(book.folder) || (errno == ENOENT && may_write(fs::path(book.folder).parent_path()));
+}
+
 // Lists the volume anew.
 bool has_later_term(Volume& volume, ViewNumber term) {
   volume.list_again();
@@ -94,17 +105,28 @@ void require_latest(Volume& volume, ViewNumber term) {
 
 }  // namespace
 
-// After a failure nothing is known of the file, so the next write begins by reading it.
 void Writer::write(ViewNumber term, const history::Page& page) {
-  auto known = open_.extract(page.job.id);
+  using enum Volume::Part;
+  std::optional<os::AsHistoryUser> user;
+  if (is_for_history_user(book_)) user.emplace();
+  if (std::ranges::count(page.attempts, needs, Volume::part_for) != 0) write_part(term, page, needs);
+  if (page.reckoning) open_.erase({page.job.id, needs});
+  write_part(term, page, attempts);
+}
+
+// After a failure nothing is known of the file, so the next write begins by reading it.
+void Writer::write_part(ViewNumber term, const history::Page& page, Volume::Part part) {
+  auto known = open_.extract({page.job.id, part});
   const bool is_known = known && known.mapped().term == term;
   Contents contents = is_known ? std::move(known.mapped())
                                : Contents{term, os::name_of_user(static_cast<std::uint32_t>(page.job.uid))};
   std::vector<Frame> frames;
   frames.reserve(page.attempts.size());
-  for (const Attempt& attempt : page.attempts) frames.push_back(Frame::of(page.job, contents.user, attempt));
+  for (const Attempt& attempt : page.attempts) {
+    if (Volume::part_for(attempt) == part) frames.push_back(Frame::of(page.job, contents.user, attempt));
+  }
 
-  Volume volume{book_, page.job.id.number, page.job.began};
+  Volume volume{.book = book_, .job = page.job.id.number, .began = page.job.began, .part = part};
   // A restore of etcd takes the terms back, and opens jobs again. They need nothing but an end.
   if (frames.empty() && !is_a_users(book_.folder, book_.writer) && has_later_term(volume, term)) {
     if (page.reckoning && !volume.reckoning()) {
@@ -117,8 +139,8 @@ void Writer::write(ViewNumber term, const history::Page& page) {
   if (!is_known || !append(volume, contents, frames)) rewrite(volume, contents, std::move(frames));
   require_latest(volume, term);
   if (volume.terms.size() > 1) rewrite(volume, contents, {});  // An earlier term's write has landed late.
-  if (!page.reckoning) {
-    open_[page.job.id] = std::move(contents);
+  if (!page.reckoning || part == Volume::Part::needs) {
+    open_[{page.job.id, part}] = std::move(contents);
     return;
   }
   write_reckoning(volume, term, page, contents.standings.size());

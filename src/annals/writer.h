@@ -29,6 +29,7 @@ class Writer {
     std::optional<Sealer> sealer;
   };
 
+  void write_part(ViewNumber term, const history::Page& page, Volume::Part part);
   static bool append(const Volume& volume, Contents& contents, const std::vector<Frame>& frames);
   void rewrite(Volume& volume, Contents& contents, std::vector<Frame> frames) const;
   void write_reckoning(const Volume& volume, ViewNumber term, const history::Page& page,
@@ -36,7 +37,7 @@ class Writer {
 
   history::Shelfmark book_;
   SealKey secret_;
-  std::map<JobId, Contents> open_;
+  std::map<std::pair<JobId, Volume::Part>, Contents> open_;
 };
 
 }  // namespace vproc::annals

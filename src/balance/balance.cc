@@ -10,11 +10,12 @@ namespace {
 
 constexpr Duration order_patience = 10s;
 
-// A semaphore serves only its maker's family, who are tied to it themselves.
+// A semaphore serves only its maker's family, who are tied to it themselves. Whoever uses a socket or a FIFO
+// is taken to it, and admitted.
 bool may_serve_others(const Things::value_type& tie) {
   const auto& [thing, bond] = tie;
-  return thing.kind == Thing::Kind::fifo ||
-         (bond.use == Bond::Use::made && thing.kind != Thing::Kind::semaphore);
+  using enum Thing::Kind;
+  return bond.use == Bond::Use::made && thing.kind != semaphore && thing.kind != socket && thing.kind != fifo;
 }
 
 }  // namespace
@@ -24,6 +25,7 @@ struct Balance::DrainOrder {
   std::uint64_t order;
   DrainWish wish;
   std::optional<DrainTurn> turn;
+  std::optional<Uid> user;
 };
 struct Balance::DrainReport {
   static constexpr std::string_view name = "DrainReport";
@@ -47,6 +49,10 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
       deadline_(roster, timers, kernel, room, drain_) {
   kernel.hooks().place = [this](const Vproc& child, const Birth& birth) {
     return placer_.place(child.job().place, birth);
+  };
+  kernel.hooks().is_sealed = [this] { return drain_.is_sealed() || deadline_.has_begun_to_end_work(); };
+  kernel.hooks().tied_process_ended = [this](Pid pid, std::function<void()> go_on) {
+    drain_.move_company_of(pid, std::move(go_on));
   };
   kernel.hooks().crowded = [this] { return placer_.crowded(); };
   roster.on_change([this](const ViewChange&) {
@@ -149,7 +155,8 @@ NodeId Balance::refuge_for(const Vproc& process, NodeId offered) {
   return refuge;
 }
 
-void Balance::order_drain(NodeId node, const DrainWish& wish, std::optional<DrainTurn> turn, Progress done) {
+void Balance::order_drain(NodeId node, const DrainWish& wish, std::optional<DrainTurn> turn, Progress done,
+                          std::optional<Uid> user) {
   if (!roster_.is_up(node)) return done(fail(Error::no_such_node));
   const std::uint64_t number = ++last_order_;
   Order& order = orders_[number];
@@ -157,16 +164,19 @@ void Balance::order_drain(NodeId node, const DrainWish& wish, std::optional<Drai
   order.patience =
       std::make_unique<Timer>(timers_, [this, number] { finish(number, fail(Error::unavailable)); });
   order.patience->set(order_patience);
-  post_.send(node, DrainOrder{number, wish, turn});
+  post_.send(node, DrainOrder{number, wish, turn, user});
 }
 
 Balance::DrainReport Balance::answer(const DrainOrder& order) {
   const ViewNumber since = roster_.self().since;
+  const Result<DrainWish> permitted = closing_.permit(order.wish, order.user);
+  if (!permitted) return {order.order, permitted.error()};
   if (!order.turn)
     return {.order = order.order, .answer = {{since, turns_.next()}, {.waiting_for = "the order"}}};
   if (order.turn->since != since) return {order.order, Error::unavailable};
-  const std::optional<DrainWish> wish = turns_.admit(order.turn->number, order.wish);
+  const std::optional<DrainWish> wish = turns_.admit(order.turn->number, *permitted);
   if (!wish) return {order.order, Error::refused};
+  closing_.note_order(*wish, order.user);
   return {.order = order.order, .answer = {*order.turn, obey(*wish)}};
 }
 

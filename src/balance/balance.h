@@ -18,6 +18,12 @@ class Balance final : private Residents {
   struct Closing {
     std::function<void(bool)> set_draining = [](bool) {};
     std::function<bool(const std::string&)> set_drain_reason = [](const std::string&) { return true; };
+    // These are the daemon's. `user` is empty for an operator. The first gives what that caller may have of
+    // a wish, and the second is told of each that is then obeyed.
+    std::function<Result<DrainWish>(DrainWish, std::optional<Uid> user)> permit = [](DrainWish wish, auto) {
+      return wish;
+    };
+    std::function<void(const DrainWish&, std::optional<Uid> user)> note_order = [](const auto&, auto) {};
   };
 
   // Takes KernelHooks::place for itself.
@@ -33,9 +39,11 @@ class Balance final : private Residents {
 
   // Starts or ends the drain of any node, and gives its progress so far. To follow it, ask again.
   // With no turn it does nothing but give one. `refused` if a later order has undone this one, and
-  // `unavailable` if the node does not answer soon, or has restarted since it gave the turn.
+  // `unavailable` if the node does not answer soon, or has restarted since it gave the turn. A `user`, who
+  // is no operator, may get `not_permitted`.
   using Progress = std::function<void(Result<DrainAnswer>)>;
-  void order_drain(NodeId node, const DrainWish& wish, std::optional<DrainTurn> turn, Progress done);
+  void order_drain(NodeId node, const DrainWish& wish, std::optional<DrainTurn> turn, Progress done,
+                   std::optional<Uid> user = {});
 
  private:
   struct DrainOrder;

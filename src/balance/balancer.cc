@@ -47,7 +47,8 @@ struct Balancer::Room {
 Balancer::Balancer(Roster& roster, Timers& timers, Post& post, Residents& residents)
     : roster_(roster), timers_(timers), post_(post), residents_(residents) {
   post.on<AskRoom>([this](Incarnation from, const AskRoom& ask) {
-    if (const std::uint32_t count = room_for(ask)) post_.send(from, Room{ask.round, count});
+    if (const std::uint32_t count = room_for(ask))
+      post_.send(from, Room{ask.round, count}, Urgency::prompt, Bearing::none());
   });
   post.on<Room>([this](Incarnation from, const Room& room) { fill(from.node, room); });
 }
@@ -169,7 +170,7 @@ bool Balancer::ask_for_room(Weight weight) {
   // Each is asked for its part, so that little room is promised and then not used.
   const std::size_t part = (taken + hints_.light.size() - 1) / hints_.light.size();
   const AskRoom ask{++round_, weight, static_cast<std::uint32_t>(part), load(), bytes};
-  for (const PeerLoad& peer : hints_.light) post_.send(peer.node, ask);
+  for (const PeerLoad& peer : hints_.light) post_.send(peer.node, ask, Urgency::prompt, Bearing::none());
   return true;
 }
 
@@ -189,7 +190,8 @@ bool Balancer::shed_memory() {
     send(chosen, no_node);
   } else {
     candidates_ = {chosen};
-    post_.send(peer.node, AskRoom{++round_, Weight::memory, 1, load(), chosen.bytes});
+    post_.send(peer.node, AskRoom{++round_, Weight::memory, 1, load(), chosen.bytes}, Urgency::prompt,
+               Bearing::none());
   }
   return true;
 }

@@ -61,7 +61,7 @@ void Deadline::announce_end(const room::Hold& hold, const Lease& lease) const {
   const bool is_unheard = holder != nullptr
                               ? holder->ppid() == init_pid && holder->pid() != leader_of(tenant.job().id)
                               : hold.peers().empty();
-  if (is_unheard) tenant.add_notice({.text = std::string(need_lost_unheard), .nodes = {tenant.node()}});
+  if (is_unheard) tenant.add_notice({.text = std::string(need_lost), .nodes = {tenant.node()}});
   if (lease.is_attempt && !is_unheard) return;
   announce(tenant, true);
   note_loss(tenant);

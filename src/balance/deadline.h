@@ -25,6 +25,7 @@ class Deadline {
   void cancel();
   bool is_set() const { return times_.has_value(); }
   bool is_at_hand() const { return is_set() && timers_.now() >= times_->kill; }
+  bool has_begun_to_end_work() const { return is_set() && timers_.now() >= times_->terminate; }
   bool has_signalled(Pid pid) const { return terminated_.contains(pid); }
 
  private:

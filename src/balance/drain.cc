@@ -10,6 +10,7 @@ namespace {
 constexpr Duration busy_pace = 50ms, idle_pace = 2s;
 constexpr Duration quiet_time = 150ms;  // Lets lazy messages out, and a process on its way here arrive.
 constexpr Duration retry_pause = 300ms;
+constexpr Duration exit_patience = 2s;  // A destination may be silent.
 constexpr std::size_t moves_at_once = 128;
 constexpr int moves_per_destination = 8;
 // One refusal may come from a destination that has just begun to drain too.
@@ -23,7 +24,8 @@ Drain::Drain(Roster& roster, Timers& timers, Barrier& barrier, Residents& reside
       barrier_(barrier),
       residents_(residents),
       placer_(placer),
-      next_step_(timers, [this] { step(); }) {
+      next_step_(timers, [this] { step(); }),
+      longest_hold_(timers, [this] { let_exits_go(); }) {
   duties_ = {[this] { return move_processes(); }, [this] { return await_muster(); },
              [this] { return hand_over_coordination(); }};
   roster.on_change([this](const ViewChange&) { follow_view(); });
@@ -44,6 +46,7 @@ void Drain::follow_view() {
     awaited_.clear();
     companions_.clear();
     is_alone_ = false;
+    is_sealed_ = false;
     return;
   }
   if (!muster_ || has_skipped || has_handed_over) {
@@ -74,6 +77,7 @@ DrainProgress Drain::progress() {
     progress.waiting_for = "its last messages to arrive";
   }
   settled_ = progress.waiting_for.empty();
+  is_sealed_ |= progress.is_complete();
   return progress;
 }
 
@@ -107,7 +111,7 @@ DrainProgress Drain::move_processes() {
 std::map<JobId, Pid> Drain::anchors_among(const std::vector<Resident>& residents) const {
   std::map<JobId, Pid> anchors;
   for (const Resident& resident : residents) {
-    if (!resident.is_anchor) continue;
+    if (!resident.is_anchor || held_exits_.contains(resident.pid)) continue;
     Pid& anchor = anchors.try_emplace(resident.job, resident.pid).first->second;
     if (!is_stuck(anchor)) anchor = resident.pid;
   }
@@ -122,9 +126,9 @@ std::set<JobId> Drain::stuck_jobs_among(const std::vector<Resident>& residents) 
   return jobs;
 }
 
-// Nothing can come back to a draining node, so the rest of an anchor's job leaves only after it. A need has
-// no claim to be near anything.
-// A job that is stuck may begin processes for ever, so those are tried but not waited for.
+// Nothing would bring a process back to an anchor's thing, so the rest of an anchor's job leaves only after
+// it. A need has no claim to be near anything. A job that is stuck may begin processes for ever, so those are
+// tried but not waited for.
 Drain::Listing Drain::list_residents() {
   const std::vector<Resident> residents = residents_.all();
   const std::map<JobId, Pid> anchors = anchors_among(residents);
@@ -146,7 +150,7 @@ Drain::Listing Drain::list_residents() {
 
     const auto refusal = refusals_.find(pid);
     const bool due = refusal == refusals_.end() || refusal->second.retry_at <= timers_.now();
-    if (due && !is_held && !moving_.contains(pid)) queue_.push_back(pid);
+    if (due && !is_held && !moving_.contains(pid) && !held_exits_.contains(pid)) queue_.push_back(pid);
     if (refusal == refusals_.end() || is_held) continue;  // Its reason may end while it is not tried.
     if (is_stuck(pid))
       listing.stuck.push_back(fmt::format("process {}: {}", pid.number, refusal->second.reason));
@@ -202,6 +206,25 @@ void Drain::moved(Pid pid, const MoveResult& result) {
     left_for_destination_ = 0;
   }
   start_moves();
+  if (!is_company_moving()) let_exits_go();
+}
+
+void Drain::move_company_of(Pid ended, std::function<void()> done) {
+  if (companions_.empty() || !refusals_.contains(ended)) return done();
+  held_exits_[ended] = std::move(done);
+  longest_hold_.set_within(exit_patience);
+  list_residents();
+  start_moves();
+  if (!is_company_moving()) let_exits_go();
+}
+
+bool Drain::is_company_moving() const {
+  return std::ranges::any_of(moving_, [this](Pid pid) { return companions_.contains(pid); });
+}
+
+void Drain::let_exits_go() {
+  longest_hold_.cancel();
+  for (const auto& [pid, go_on] : std::exchange(held_exits_, {})) go_on();
 }
 
 // A node that has not heard of the drain may still send work here. Its answer to the muster follows that

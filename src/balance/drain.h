@@ -42,9 +42,15 @@ class Drain {
   DrainProgress progress();
   // Whether nothing was under way at the last step. It needs no turn.
   bool has_settled() const { return settled_; }
+  // Until it has once been empty, the node is only *closed*: it gets no placed work, but admits a process
+  // that goes to a thing there.
+  bool is_sealed() const { return is_sealed_; }
   bool is_moving(Pid pid) const { return moving_.contains(pid); }
   bool was_refused(Pid pid) const { return has_refusals(pid, 1); }
   bool is_stuck(Pid pid) const;
+  // If an anchor that has ended was all that kept others here, they are moved before `done` lets them hear of
+  // its exit. Otherwise a script would begin its next frame here, and be kept by that.
+  void move_company_of(Pid ended, std::function<void()> done);
 
  private:
   struct Refusal {
@@ -72,6 +78,8 @@ class Drain {
   void start_moves();
   NodeId destination_for(Pid pid) const;
   void moved(Pid pid, const MoveResult& result);
+  bool is_company_moving() const;
+  void let_exits_go();
   DrainProgress await_muster();
   DrainProgress hand_over_coordination() const;
 
@@ -81,7 +89,7 @@ class Drain {
   Residents& residents_;
   Placer& placer_;
   std::vector<Duty> duties_;
-  Timer next_step_;
+  Timer next_step_, longest_hold_;
 
   ViewNumber last_view_ = 0;
   bool had_seat_ = false;               // In that view.
@@ -91,12 +99,14 @@ class Drain {
   std::map<Pid, Refusal> refusals_;
   std::vector<Pid> awaited_;  // At the last listing, in order.
   std::set<Pid> companions_;  // They have stayed for an anchor, and should keep to its machine.
-  bool is_alone_ = false;     // No other node could take work, at the last step.
+  std::map<Pid, std::function<void()>> held_exits_;
+  bool is_alone_ = false;  // No other node could take work, at the last step.
   bool starting_moves_ = false;
   NodeId destination_ = no_node;
   int left_for_destination_ = 0;
   Instant last_busy_;
   bool settled_ = false;
+  bool is_sealed_ = false;
 };
 
 }  // namespace vproc::balance

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/only_at_home.h"
 #include "base/refused_mount.h"
 
 namespace vproc {
@@ -16,6 +17,7 @@ std::string_view describe_errno(int error) {
     case no_jobs_proc:
       return "/proc does not know a job's processes unless its daemon is root: use `kill -0`";
     case refused_mount: return "This mount could show stale files, so jobs may not use it";
+    case only_at_home: return "It is in a local place of the machine where the job was submitted";
     default: return std::strerror(error);
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -54,38 +55,6 @@ inline std::string_view from_shebang(std::string_view text) {
   return start != text.npos && text.substr(start).starts_with("#!") ? text.substr(start) : text;
 }
 
-// Whether it is no binary, and has no `#!` or names sh or vsh there.
-inline bool is_meant_for_sh(std::string_view head) {
-  if (head.starts_with("\177ELF")) return false;
-  head = from_shebang(head);
-  head = head.substr(0, head.find('\n'));
-  if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
-  const std::vector<std::string> words = interpreter_and_options(head);
-  return !words.empty() && is_posix_shell(words.front());
-}
-
-// Options for the shell from a first line such as "#!/bin/sh -e".
-inline std::vector<std::string> shebang_options(std::string_view head, const std::vector<std::string>& more) {
-  head = from_shebang(head);
-  std::vector<std::string> words =
-      head.starts_with("#!") ? interpreter_and_options(head) : std::vector<std::string>{};
-  if (!words.empty()) words.erase(words.begin());
-  words.insert(words.end(), more.begin(), more.end());
-  return words;
-}
-
-// Whether vsh should read it. If its first line gives the shell an operand, a wrapper or the text of -c, then
-// that is the script, and the file may be in any language.
-inline bool is_shell_script(std::string_view head) {
-  bool is_options_name = false;
-  for (const std::string& word : shebang_options(head, {})) {
-    const bool is_option = word.starts_with('-') || word.starts_with('+');
-    if (!is_option && !is_options_name) return false;
-    is_options_name = is_option && word.find('o') != word.npos;
-  }
-  return is_meant_for_sh(head);
-}
-
 // Bash calls the mark as a `command`, whose failure would end it under -e. So it is given a function of that
 // name, in a BASH_ENV that then makes way for the user's own. A mode in which bash reads no BASH_ENV is put
 // off until then.
@@ -109,13 +78,35 @@ eval "exec ${BASH_ENV##*/}<&-"; unset BASH_ENV
   return words;
 }
 
-// The command to which a script's path is to be given, if a byte-order mark or white space comes before its
-// `#!`. The kernel overlooks such a line, but sh would misread the script. Otherwise none.
-inline std::vector<std::string> displaced_interpreter(std::string_view text) {
-  if (from_shebang(text).size() == text.size()) return {};
-  std::vector<std::string> words = interpreter_and_options(from_shebang(text));
+// What the start of a file says of how to run it. All that is not plainly a script for vsh is left to execve.
+struct FirstLine {
+  enum class Kind : std::uint8_t {
+    program,       // Its `launcher`, if it has one, and otherwise the kernel knows how to run it.
+    shell_script,  // It has no `#!`, or that names sh or vsh and gives it only `options`.
+    from_windows,  // It would fail, or make files whose names end in a carriage return.
+  };
+  Kind kind = Kind::program;
+  std::string interpreter;           // Empty if it has no `#!`.
+  std::vector<std::string> options;  // The words that follow the interpreter.
+  // The command to which its path is to be given, if a byte-order mark or white space comes before its `#!`.
+  // The kernel overlooks such a line, but sh would misread the script.
+  std::vector<std::string> launcher;
+};
+
+// An operand, such as a wrapper or the text of -c, is the shell's real script.
+inline bool are_only_options(const std::vector<std::string>& words) {
+  bool is_options_name = false;
+  for (const std::string& word : words) {
+    const bool is_option = word.starts_with('-') || word.starts_with('+');
+    if (!is_option && !is_options_name) return false;
+    is_options_name = is_option && word.find('o') != word.npos;
+  }
+  return true;
+}
+
+inline std::vector<std::string> launcher_for(std::string_view text, std::vector<std::string> words) {
   const bool has_options = words.size() > 1;
-  if (!words.empty() && is_posix_shell(words.front())) {
+  if (is_posix_shell(words.front())) {
     if (!has_options) return {};
     words.front() = "vsh";
   } else if (has_options && text.starts_with(byte_order_mark) && ("/" + words.front()).ends_with("/bash")) {
@@ -124,15 +115,32 @@ inline std::vector<std::string> displaced_interpreter(std::string_view text) {
   return words;
 }
 
-// Whether the interpreter's name ends in a carriage return, so that it cannot be found. `env -S` drops one.
-inline bool has_windows_first_line(std::string_view text) {
-  const std::string_view line = text.substr(0, text.find('\n'));
-  if (!line.starts_with("#!") || !line.ends_with('\r') || line.find("-S") != line.npos) return false;
-  return interpreter_and_options(line).size() == 1;
+inline FirstLine read_first_line(std::string_view text) {
+  using enum FirstLine::Kind;
+  std::string_view line = from_shebang(text);
+  const bool is_displaced = line.size() != text.size();
+  line = line.substr(0, line.find('\n'));
+  const bool has_return = line.ends_with('\r');
+  if (has_return) line.remove_suffix(1);
+  if (!line.starts_with("#!")) {
+    if (line.starts_with("\177ELF") || line.find('\0') != line.npos) return {};
+    return {has_return ? from_windows : shell_script};
+  }
+  const std::vector<std::string> words = interpreter_and_options(line);
+  if (words.empty()) return {has_return ? from_windows : program};
+  FirstLine found{.interpreter = words.front(), .options = {words.begin() + 1, words.end()}};
+  if (is_displaced) found.launcher = launcher_for(text, words);
+  const bool is_for_sh = is_posix_shell(found.interpreter);
+  // The kernel takes the carriage return for a part of the interpreter's name, whereas `env -S` drops it.
+  const bool spoils_name = words.size() == 1 && !is_displaced && line.find("-S") == line.npos;
+  if (has_return && (is_for_sh || spoils_name)) {
+    found.kind = from_windows;
+  } else if (is_for_sh && are_only_options(found.options)) {
+    found.kind = shell_script;
+  }
+  return found;
 }
-inline bool is_shell_script_from_windows(std::string_view text) {
-  return is_meant_for_sh(text) && text.substr(0, text.find('\n')).ends_with('\r');
-}
+
 inline constexpr std::string_view advice_on_windows_lines =
     "its lines end as on Windows (CRLF): save it with Unix line ends, or run dos2unix on it";
 

@@ -3,15 +3,10 @@ find_package(nlohmann_json REQUIRED)
 
 # Commands register themselves, so they are linked as objects and not from an archive.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-vproc_program(vp SOURCES ${sources} USES vproc_annals vproc_client vproc_etcd vproc_files vproc_obituary vproc_ties
+vproc_group(sources)
+vproc_program(vp SOURCES ${sources} USES vproc_annals vproc_client vproc_etcd vproc_files vproc_frames vproc_obituary vproc_ties
               CLI11::CLI11 nlohmann_json::nlohmann_json)
-
-# Whoever runs vp waits while each shared library is loaded, and again while it is unmapped. Only the C library
-# and OpenSSL are worth that, for their security updates. journal/fixed-tail.md has the figures.
-target_link_libraries(vp PRIVATE libedit.a libncurses.a libtinfo.a libbsd.a libmd.a libnghttp2.a)
-if(NOT VPROC_SANITIZE)  # The sanitizers intercept calls to the shared libstdc++.
-  target_link_options(vp PRIVATE -static-libstdc++ -static-libgcc LINKER:--as-needed,--gc-sections)
-endif()
+target_link_libraries(vp PRIVATE libedit.a libncurses.a libtinfo.a libbsd.a libmd.a)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS watch/page.html)
 file(READ watch/page.html web_page)

@@ -1,10 +1,11 @@
 #include "cli/arguments.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <map>
 
 #include "base/numbers.h"
+#include "client/client.h"
 #include "client/job_requests.h"
 #include "os/accounts.h"
 #include "room/need.h"
@@ -25,6 +26,24 @@ CLI::Option* add_id(CLI::App& app, const std::string& name, std::optional<Pid>& 
     if (!id) throw CLI::ValidationError(name, fmt::format("'{}' is not an ID", text));
   };
   return app.add_option_function<std::string>(name, take, help)->type_name("ID");
+}
+
+Pid job_meant_by(const std::string& option, const std::string& word, NamedAttempt attempt) {
+  if (word.find_first_not_of("0123456789", word.starts_with('-') ? 1 : 0) == word.npos) {
+    const std::optional<Pid> id = parse_id(word);
+    return id ? *id : throw CLI::ValidationError(option, fmt::format("'{}' is not an ID", word));
+  }
+  const auto job = client::ask(client::FindNamedJob{word});
+  if (!job) throw UnknownJob{word, job.error()};
+  return Pid{(attempt == NamedAttempt::first ? job->first : job->latest).number};
+}
+
+CLI::Option* add_job(CLI::App& app, const std::string& name, std::optional<Pid>& id, const std::string& help,
+                     NamedAttempt attempt) {
+  const auto take = [&app, &id, name, attempt](const std::string& word) {
+    app.callback([&id, name, word, attempt] { id = job_meant_by(name, word, attempt); });
+  };
+  return app.add_option_function<std::string>(name, take, help)->type_name("ID|NAME");
 }
 
 CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& span, const std::string& help) {
@@ -92,6 +111,36 @@ void part_empty_values(const CLI::App& app, std::vector<std::string>& words) {
 }
 
 void add_json(CLI::App& app, bool& json) { app.add_flag("--json", json, "Print a JSON array of objects"); }
+
+void add_layout(CLI::App& app, Layout& layout, const Columns& columns) {
+  add_json(app, layout.json);
+  const auto take = [&layout, &columns](const std::vector<std::string>& lists) {
+    for (const std::string& list : lists) {
+      for (std::string field : CLI::detail::split(CLI::detail::to_lower(list), ',')) {
+        const bool is_headless = field.ends_with('=');
+        if (is_headless) field.pop_back();
+        layout.has_headings = (!layout.fields.empty() && layout.has_headings) || !is_headless;
+        const auto column = std::ranges::find(columns.all, field);
+        if (column != columns.all.end()) {
+          layout.fields.push_back(*column);
+        } else if (field == "all") {
+          layout.fields.insert(layout.fields.end(), columns.all.begin(), columns.all.end());
+        } else if (field == "brief") {
+          layout.is_brief = true;
+          layout.fields.insert(layout.fields.end(), columns.brief.begin(), columns.brief.end());
+        } else {
+          throw CLI::ValidationError(
+              "-o", fmt::format("'{:.40}' is none of: all brief {}", field, fmt::join(columns.all, " ")));
+        }
+      }
+    }
+  };
+  app.add_option_function<std::vector<std::string>>(
+         "-o,--fields", take,
+         "The columns, such as 'a,b', 'all' or 'brief'. With 'a=,b=' there are no headings")
+      ->type_name("FIELDS")
+      ->allow_extra_args(false);
+}
 
 std::string_view user_name(Uid uid) {
   static std::map<Uid, std::string> names;

@@ -12,6 +12,7 @@
 #include "base/invariant.h"
 #include "cli/emptied_output.h"
 #include "cli/report.h"
+#include "cli/result_file.h"
 #include "cli/standard_descriptors.h"
 #include "cli/table.h"
 #include "client/lost_start.h"
@@ -27,6 +28,7 @@ const client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = true
 constexpr Duration refusal_pause = 200ms;
 constexpr int prompt_refusals = 3, max_refusals = 50;
 constexpr Duration input_period = 250ms;
+constexpr Duration time_to_die = 80ms;  // With the answer's own patience, it leaves some of 300 ms.
 constexpr Duration shell_linger = 300ms;
 constexpr Duration reader_patience = 2s;  // For the last output of a job that was interrupted.
 
@@ -61,7 +63,7 @@ Answer<client::Done> ask_to_start_detached(client::Client& cluster, const client
   if (std::filesystem::file_size(request.output, error) != 0 && !error) {
     if (auto verdict = cluster.call(client::JudgeStart{request}); !verdict) return verdict;
   }
-  return cluster.call(client::MayStart{request.launch.host, without_links(request.output)});
+  return cluster.call(client::MayStart{request.launch.host, request.real_output});
 }
 
 // Here a file that cannot be written can be explained, and no job is started in vain.
@@ -98,6 +100,7 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
                        .unheard = [this](bool has_begun) { on_suspending(has_begun); },
                        .stopping = [this] { devices_.restore_terminal(); },
                        .continued = [this] { devices_.resume_terminal(); },
+                       .killing = [this] { leave_if_only_silence_is_left(); },
                        .exasperated = [this] { give_up(); }}),
       explainer_(cluster,
                  {.job = [this] { return job_; }, .own_reason = [this] { return reason_for_waiting(); }}) {
@@ -118,6 +121,7 @@ int Foreground::run_to_end() {
     }
   }
   await_output_file();
+  finish_earlier();
   const int status = finish();
   pass_on_ctrl_c();
   return status;
@@ -168,13 +172,18 @@ bool Foreground::should_run_again(const JobRecord& lost) {
   const bool lacks_input = has_anothers_input || (streams_.has_taken_input() && !devices_.is_input_a_file());
   if (lacks_input)
     warn("the job is not run again, since it has read input that cannot be given to it a second time");
-  if (lacks_input || streams_.lost_output() != 0) {
+  const bool is_barred = lacks_input || streams_.lost_output() != 0;
+  const bool keeps_half = !is_barred && !lost.has_lasting_output && !devices_.rewind_output();
+  if (keeps_half)
+    warn(
+        "the job is not run again, since its stdout has been changed by another and cannot be cut back: use "
+        ">> for a log");
+  if (is_barred || keeps_half) {
     // This calls the next attempt off, so that nobody waits for it.
     cluster_.call(client::SendSignal{{client::random_name(), 1}, Scope::of(lost.id), SIGKILL});
     return false;
   }
   devices_.rewind_input();
-  if (!lost.has_lasting_output) devices_.rewind_output();
   warn(fmt::format("running the job again (attempt {})", lost.attempt + 1));
   return true;
 }
@@ -187,25 +196,39 @@ int Foreground::start(client::StartJob request, Keys keys) {
 // one's flag stays raised, or the cluster would take us to have exited, and call the next attempt off.
 int Foreground::run_attempts(client::StartJob request, Keys keys, client::ClientOptions options,
                              net::Fd last_flag) {
+  ResultFile result;
+  Earlier earlier;
   for (;; options.heeds_vp_node = false) {
-    const auto cluster = client::Client::connect(options);
+    auto cluster = client::Client::connect(options);
     if (!cluster) return report(cluster.error());
-    Foreground self(**cluster, keys);
+    std::unique_ptr<Foreground> attempt(new Foreground(**cluster, keys));
+    Foreground& self = *attempt;
     request.client = self.token_;
     request.layout = self.streams_.layout();
     for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
       if (was_closed(fd)) request.layout.kinds[fd] = ClientLayout::Kind::closed;
     }
+    if (auto& kind = request.layout.kinds[STDOUT_FILENO]; kind == ClientLayout::Kind::file && result.exists())
+      kind = ClientLayout::Kind::result;
     request.logs = self.devices_.shared_logs();
     // On a file server our own appends could overwrite the job's.
     if (std::ranges::count(request.logs, STDERR_FILENO, &SharedLog::descriptor) != 0) self.warnings_.hold();
     request.has_terminal = self.devices_.lives_by_terminal();
     self.start_ = request;
     self.send_start();
+    self.earlier_ = std::exchange(earlier, {});
+    self.serve_earlier();
+    if (request.may_overlap && self.run_until_overlap()) {
+      options.passport = (*cluster)->passport();
+      request.follows = {*self.job_, self.token_};
+      earlier = {std::move(*cluster), std::move(attempt)};
+      continue;
+    }
     const int status = self.run_to_end();
     const bool may_have_retries = request.retries > 0 || request.follows;
     const std::optional<JobRecord> lost = may_have_retries ? self.await_fate(status) : std::nullopt;
-    if (!lost || !self.should_run_again(*lost)) return status;
+    if (!lost || !self.should_run_again(*lost)) return result.judge(status);
+    if (lost->has_lasting_output) result.note_next_attempt();
     options.passport = (*cluster)->passport();
     last_flag = std::move(self.flag_);
     request.follows = {lost->id, self.token_};
@@ -283,7 +306,7 @@ void Foreground::on_event(const client::JobEvent& event) {
                         [this](const client::StreamFrame& frame) { on_frame(frame.bytes); },
                         [this](const Notices& notices) { take(notices); },
                         [this](client::FirstProcessLost) { on_first_process_lost(); },
-                        [this](client::Draining) { change_node([] {}); }},
+                        [this](client::Draining) { change_node([this] { cluster_.move_on(); }); }},
              event);
 }
 
@@ -361,7 +384,11 @@ void Foreground::copy_output() {
   if (!output_file_ || output_file_->is_finished()) return;
   const auto copied = output_file_->copy();
   if (copied) return;
-  notices_.add({copied.error()});
+  if (copied.error() == OutputFile::reader_gone) {  // As `vp logs` ends. The job goes on.
+    status_ = status_.value_or(Status::killed(SIGPIPE).shell_code());
+  } else {
+    notices_.add({copied.error()});
+  }
   output_file_.reset();
 }
 
@@ -400,6 +427,7 @@ void Foreground::drop_output_unless_read() {
 void Foreground::on_failure(const client::Failure& failure) {
   if (failure.error == Error::unavailable && (attached_once_ || refusals_ < max_refusals)) {
     return change_node([this] {
+      cluster_.leave_refusing_node();
       if (job_) {
         send_attach();
       } else {
@@ -422,11 +450,8 @@ void Foreground::on_failure(const client::Failure& failure) {
             : "it may have begun, and if so is being hung up: see 'vp jobs'");
 }
 
-void Foreground::change_node(std::function<void()> then) {
-  after(refusals_++ < prompt_refusals ? Duration() : refusal_pause, [this, then = std::move(then)] {
-    cluster_.move_on();
-    then();
-  });
+void Foreground::change_node(std::function<void()> change) {
+  after(refusals_++ < prompt_refusals ? Duration() : refusal_pause, std::move(change));
 }
 
 void Foreground::take(const Notices& notices) {
@@ -510,6 +535,23 @@ std::string Foreground::reason_for_waiting() const {
 void Foreground::on_first_process_lost() {
   if (std::exchange(has_lost_first_process_, true)) return;
   warn(fmt::format("{}; waiting for its others, which Ctrl-C ends", first_process_lost));
+  ask_if_may_overlap();
+}
+
+// The SIGKILL goes on without us, and a silent node either takes it or has its verdict.
+void Foreground::leave_if_only_silence_is_left() {
+  const auto heard = [this](const Answer<std::string>& silent) {
+    if (status_) return;
+    if (!silent || silent->empty()) return leave_if_only_silence_is_left();
+    drop_output_ = true;
+    status_ =
+        complain(try_again, fmt::format("the job waits only for {}. It will end by itself, and 'vp wait {}' "
+                                        "will give its status",
+                                        printable(*silent), job_->number));
+  };
+  after(time_to_die, [this, heard] {
+    if (!status_) cluster_.start(client::ExplainJob{*job_, true}, heard, client::IfLost::repeat_early);
+  });
 }
 
 void Foreground::give_up() {
@@ -590,6 +632,7 @@ int start_detached(client::StartJob request) {
   if (!connected) return report(connected.error());
   client::Client& cluster = **connected;
   request.detached = true;
+  request.real_output = without_links(request.output);
 
   std::optional<client::Attached> job;
   std::optional<Answer<Status>> answer;

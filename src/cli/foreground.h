@@ -28,10 +28,22 @@ class Foreground {
   static int attach(JobId job);
 
  private:
+  // An attempt whose needs still write to us, while a later one has the signals.
+  struct Earlier {
+    std::unique_ptr<client::Client> cluster;
+    std::unique_ptr<Foreground> attempt;
+  };
+
   Foreground(client::Client& cluster, Keys keys);
 
   static int run_attempts(client::StartJob request, Keys keys, client::ClientOptions options,
                           net::Fd last_flag = {});
+  // These five are in overlapped_attempts.cc.
+  bool run_until_overlap();
+  bool could_overlap() const;
+  void ask_if_may_overlap();
+  void serve_earlier();
+  void finish_earlier();
   int run_to_end();
   std::optional<JobRecord> await_fate(int status);
   int await_last_attempt(int status);
@@ -50,7 +62,7 @@ class Foreground {
   void copy_output();
   void await_output_file();
   void seek_permits();
-  void change_node(std::function<void()> then);
+  void change_node(std::function<void()> change);
   void take(const Notices& notices);
   void on_frame(std::string_view frame);
   void share_terminal_use();
@@ -67,6 +79,7 @@ class Foreground {
   std::string reason_for_waiting() const;
   void on_first_process_lost();
   void drop_output_unless_read();
+  void leave_if_only_silence_is_left();
   void give_up();
   void leave_if_shell_has_ended();
   void after(Duration delay, std::function<void()> action);
@@ -102,6 +115,9 @@ class Foreground {
   std::optional<FollowedFile> output_file_;  // Of a job that was started detached.
   bool was_interrupted_ = false, has_lost_first_process_ = false;
   bool drop_output_ = false;
+  Earlier earlier_;
+  bool may_ask_to_overlap_ = false;
+  bool may_overlap_ = false;  // Its node has just said that the next attempt may begin.
 };
 
 // For `vp run --detach`: prints the job's ID.

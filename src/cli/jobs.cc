@@ -3,6 +3,7 @@
 
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "cli/requeue.h"
 #include "cli/table.h"
 #include "client/job_list.h"
 #include "room/shares.h"
@@ -11,8 +12,10 @@ namespace vproc::cli {
 namespace {
 
 struct Options {
+  std::vector<std::string> redo;
   std::optional<Pid> job;
-  bool json = false;
+  Layout layout;
+  bool no_hang = false;
 };
 
 std::string time_of(WallTime time, bool json) {
@@ -22,12 +25,15 @@ std::string time_of(WallTime time, bool json) {
 
 Cell number(std::uint64_t count) { return static_cast<std::int64_t>(count); }
 
-void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
-  Table table({"job",     "name",   "user",    "state",       "status",      "reason",
-               "queued",  "done",   "failed",  "exact",       "lost",        "cpu_seconds",
-               "memory",  "client", "account", "priority",    "cores_limit", "memory_limit",
-               "started", "ended",  "command", "waiting_for", "notices",     "output"},
-              json);
+const Columns job_columns{
+    {"job",         "name",         "user",    "state",       "status",  "reason",      "queued",  "done",
+     "failed",      "exact",        "lost",    "cpu_seconds", "memory",  "client",      "account", "priority",
+     "cores_limit", "memory_limit", "started", "ended",       "command", "waiting_for", "notices", "output"},
+    {"job", "name", "user", "state", "status", "queued", "done", "failed", "command"}};
+
+void print_jobs(const std::vector<client::JobRow>& rows, const Layout& layout) {
+  const bool json = layout.json;
+  Table table(job_columns, layout);
   for (const auto& [job, waiting_for, activity] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
     const Tally total = job.progress.or_blank().counts();
@@ -35,7 +41,9 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
     table.add({job.id.number,
                unless_empty(job.name),
                user_name(job.uid),
-               job.ended ? "finished" : "running",
+               job.ended             ? "finished"
+               : job.has_not_begun() ? "queued"
+                                     : "running",
                job.ended ? Cell(job.exit_code()) : Cell(),
                unless_empty(job.ended ? job.status->reason() : ""),
                activity ? number(activity->queued) : Cell(),
@@ -52,10 +60,12 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
                job.settings.memory.value ? Cell(Bytes{*job.settings.memory.value}) : Cell(),
                time_of(job.started, json),
                unless_empty(job.ended ? time_of(*job.ended, json) : ""),
-               json ? job.command : shortened(job.command, 40),
+               json || !layout.fields.empty() ? job.command : shortened(job.command, 40),
                unless_empty(waiting_for),
-               unless_empty(fmt::to_string(fmt::join(job.notices.describe(), "; "))),
+               unless_empty(fmt::to_string(fmt::join(describe(job.notices), "; "))),
                unless_empty(job.output)});
+    table.remark("waiting for ", waiting_for);
+    for (const std::string& notice : describe(job.notices)) table.remark("", notice);
   }
   table.print();
 }
@@ -68,23 +78,44 @@ client::Answer<std::vector<client::JobRow>> fetch_jobs(std::optional<JobId> job)
 int list_jobs(const Options& options) {
   const auto rows = fetch_jobs(options.job ? std::optional(job_led_by(*options.job)) : std::nullopt);
   if (!rows) return report(rows.error());
-  print_jobs(*rows, options.json);
+  print_jobs(*rows, options.layout);
   return success;
 }
 
+client::Answer<bool> has_ended_for_good(JobId job) {
+  return client::ask(client::FindLatestAttempt{job})
+      .and_then([](JobId latest) { return client::ask(client::ListJobs{latest}); })
+      .map([](const client::ListJobs::Reply& listed) {
+        const JobRecord& latest = listed.rows.at(0).record;
+        return latest.ended && !latest.successor && !latest.awaits_successor();
+      });
+}
+
 int wait_for_job(const Options& options) {
+  if (options.no_hang) {
+    const client::Answer<bool> has_ended = has_ended_for_good(job_led_by(*options.job));
+    if (!has_ended) return report(has_ended.error(), std::to_string(options.job->number));
+    if (!*has_ended) return complain(try_again, fmt::format("job {} has not ended", options.job->number));
+  }
   const auto job = client::ask(client::WaitJob{job_led_by(*options.job)}, {.outwait_stalls = true});
   if (!job) return report(job.error(), std::to_string(options.job->number));
   // A listing has the latest progress.
-  if (options.json)
-    print_jobs(fetch_jobs(job->id).value_or(std::vector<client::JobRow>{{*job, "", std::nullopt}}), true);
+  if (options.layout.json)
+    print_jobs(fetch_jobs(job->id).value_or(std::vector<client::JobRow>{{*job, "", std::nullopt}}),
+               options.layout);
   if (job->status->kind == Status::Kind::node_failure) warn(first_process_lost);
   report(job->notices);
   return job->exit_code();
 }
 
 int resume_job(const Options& options) {
-  const auto next = client::ask(client::RunJobAgain{job_led_by(*options.job)}, {.outwait_stalls = true});
+  // Only a request that names one attempt can be repeated safely, as it is after a node's failure.
+  const client::ClientOptions patient{.outwait_stalls = true};
+  const auto latest = client::ask(client::FindLatestAttempt{job_led_by(*options.job)}, patient);
+  const auto next = latest.and_then([&](JobId job) { return find_redos(job, options.redo); })
+                        .and_then([&](std::vector<Redo> redos) {
+                          return client::ask(client::RunJobAgain{*latest, std::move(redos)}, patient);
+                        });
   if (!next) return report(next.error(), std::to_string(options.job->number));
   fmt::print("{}\n", next->number);
   return success;
@@ -92,22 +123,24 @@ int resume_job(const Options& options) {
 
 const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -> Action {
   const auto options = std::make_shared<Options>();
-  add_id(app, "JOB", options->job, "Only this job");
-  add_json(app, options->json);
+  add_job(app, "JOB", options->job, "Only this job");
+  add_layout(app, options->layout, job_columns);
   app.footer(
+      "A terminal gets the main columns, and a pipe all of them.\n"
       "QUEUED, DONE and FAILED count the job's 'need' commands, and 'vp failures' lists the failed ones.\n"
       "Unless EXACT, a node has failed, and a need that was lost with its parent may be miscounted.\n"
       "LOST says whether node failure has killed any of its processes, and is empty if nobody can tell.\n"
       "CPU_SECONDS and MEMORY are those of its real programs.\n"
-      "CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.\n"
+      "CLIENT is the node through which the job is attached. WAITING_FOR says what holds it back.\n"
       "NOTICES are what its status may not show, such as processes killed by node failure.");
   return [options] { return list_jobs(*options); };
 });
 
 const Command wait("wait", "Wait for a job to end, and exit with its status", [](CLI::App& app) -> Action {
   const auto options = std::make_shared<Options>();
-  add_id(app, "JOB", options->job, "The job's ID")->required();
-  app.add_flag("--json", options->json, "Print the finished job, as 'vp jobs --json' does");
+  add_job(app, "JOB", options->job)->required();
+  app.add_flag("--json", options->layout.json, "Print the finished job, as 'vp jobs --json' does");
+  app.add_flag("--no-hang", options->no_hang, "Give 75 at once if the job has not ended");
   app.footer(
       "A job may itself end with 1, 2 or 75. With --json, a job was waited for only if it is printed.");
   return [options] { return wait_for_job(*options); };
@@ -117,12 +150,13 @@ const Command resume(
     "resume", "Run an ended job again as its next attempt, and print the new ID",
     [](CLI::App& app) -> Action {
       const auto options = std::make_shared<Options>();
-      add_id(app, "JOB", options->job, "A job that was started with --detach and --retry")->required();
+      add_job(app, "JOB", options->job, "A job that was started with --detach")->required();
+      app.add_option("--redo", options->redo, "Also render these again, though they are done or skipped")
+          ->type_name("NAMES");
       app.footer(
           "It has the same command, directory, environment, output file and number of retries. A 'need -o'\n"
-          "that had succeeded gives 0 at once, unless its files have changed. A job is resumed only once: "
-          "asking\n"
-          "again prints the same ID, which can be resumed in its turn.");
+          "that had succeeded gives 0 at once, unless its files have changed. The ID of any of\n"
+          "the job's attempts will do, and the latest must have ended.");
       return [options] { return resume_job(*options); };
     });
 

@@ -186,7 +186,8 @@ Action set_up(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("-s,--signal", options->signal, "A name or number; 0 only probes (default TERM)")
       ->type_name("SIG");
-  add_id(app, "--job", options->job, "Every process of this job");
+  // A signal follows the job's attempts, and a repeat of the command must have the same target.
+  add_job(app, "--job", options->job, "Every process of this job", NamedAttempt::first);
   add_id(app, "--session", options->session, "Every process of this session");
   // With an ID of the caller's own, a script can repeat a kill without a second delivery. By default `vp`
   // makes one up, since a kill with the caller's own costs a write to etcd, and fails while that has no

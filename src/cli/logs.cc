@@ -5,15 +5,18 @@
 
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "cli/history/shot.h"
 #include "cli/output_file.h"
 #include "cli/table.h"
 #include "client/job_list.h"
+#include "client/process_requests.h"
 
 namespace vproc::cli {
 namespace {
 
 struct Options {
   std::optional<Pid> job;
+  std::optional<std::string> name;
   bool follow = false;
 };
 
@@ -31,10 +34,71 @@ int follow(client::Client& cluster, JobRecord& job, OutputFile& output) {
   return success;
 }
 
+// Several needs will do if they have one log.
+client::Answer<const ShotNeed*> find_logged_need(const Shot& shot, const std::string& name) {
+  auto needs = shot.select({name});
+  if (!needs) return tl::unexpected(needs.error());
+  const auto is_named_so = [&](const ShotNeed* need) { return need->name() == name; };
+  if (std::ranges::any_of(*needs, is_named_so)) std::erase_if(*needs, std::not_fn(is_named_so));
+  const ShotNeed* first = needs->front();
+  const auto other =
+      std::ranges::find_if(*needs, [&](const ShotNeed* need) { return need->last.log != first->last.log; });
+  if (other != needs->end())
+    return client::failure(Error::refused, fmt::format("'{}' means {} needs, such as {} and {}: name one",
+                                                       name, needs->size(), first->name(), (*other)->name()));
+  if (first->last.log.empty())
+    return client::failure(
+        Error::refused,
+        fmt::format("{} has no --log, so its output went where its script's does", first->name()));
+  return std::ranges::min(*needs, {}, &ShotNeed::is_over);
+}
+
+bool is_alive(client::Client& cluster, Pid process) {
+  bool is_listed = false;
+  const auto note = [&](const std::vector<ProcessRow>& rows) {
+    is_listed |= !rows.empty() && rows.front().state != RunState::zombie;
+  };
+  return process != Pid() && (!cluster.call(client::ListProcesses{Scope::of(process)}, note) || is_listed);
+}
+
+// The whole shot is read again only once the need's process has gone, since the job may be run again.
+int print_needs_log(client::Client& cluster, const Options& options) {
+  constexpr int polls_per_look = 5;
+  std::optional<OutputFile> output;
+  for (;;) {
+    const auto shot = read_shot(cluster, job_led_by(*options.job));
+    const auto need =
+        shot.and_then([&](const Shot& found) { return find_logged_need(found, *options.name); });
+    if (!need && !(output && is_retryable(need.error().error)))
+      return report(need.error(), std::to_string(options.job->number));
+    if (!output) output.emplace((*need)->last.log, shot->latest.record.uid);
+    const bool is_awaited =
+        options.follow &&
+        (!need || !(*need)->is_over() || (!(*need)->is_finished() && shot->latest.record.is_owed_rerun()));
+    for (int polls = 1;; ++polls) {
+      if (const auto copied = output->copy(OutputFile::Pace::whole); !copied)
+        return complain(final_no, copied.error());
+      if (!is_awaited || (polls % polls_per_look == 0 && !(need && is_alive(cluster, (*need)->process))))
+        break;
+      cluster.loop().run_for(OutputFile::poll_period);
+    }
+    if (is_awaited) continue;
+    if (output->was_found()) return success;
+    const ShotNeed& found = **need;
+    if (found.last.state == "enrolled")
+      return complain(final_no, fmt::format("{} has no log yet, since it has not begun", found.name()));
+    return complain(final_no, fmt::format("{} has been removed, or is not on this machine", found.last.log));
+  }
+}
+
 int print_log(const Options& options) {
   const auto cluster = client::Client::connect({.outwait_stalls = options.follow});
   if (!cluster) return report(cluster.error());
-  const auto listed = (*cluster)->call(client::ListJobs{job_led_by(*options.job)});
+  if (options.name) return print_needs_log(**cluster, options);
+  const auto listed =
+      (*cluster)->call(client::FindLatestAttempt{job_led_by(*options.job)}).and_then([&](JobId latest) {
+        return (*cluster)->call(client::ListJobs{latest});
+      });
   if (!listed) return report(listed.error(), std::to_string(options.job->number));
   JobRecord job = listed->rows.at(0).record;
   if (job.output.empty()) {
@@ -59,11 +123,14 @@ int print_log(const Options& options) {
                   fmt::format("{} has been removed, or is not on this machine", printable(job.output)));
 }
 
-const Command logs("logs", "Print a detached job's output", [](CLI::App& app) -> Action {
+const Command logs("logs", "Print a detached job's output, or a frame's log", [](CLI::App& app) -> Action {
   const auto options = std::make_shared<Options>();
-  add_id(app, "JOB", options->job, "The job's ID")->required();
-  app.add_flag("-f,--follow", options->follow, "Go on printing until the job has ended");
-  app.footer("It reads the file that 'vp jobs' names as the job's output, with your own rights.");
+  add_job(app, "JOB", options->job)->required();
+  app.add_option_function<std::string>(
+      "NAME", [options](const std::string& name) { options->name = name; },
+      "One of its needs, such as beauty.57");
+  app.add_flag("-f,--follow", options->follow, "Go on printing until the job or the frame has ended");
+  app.footer("It reads the job's output file, or that need's --log, with your own rights.");
   return [options] { return print_log(*options); };
 });
 

@@ -1,4 +1,5 @@
 // vp: finds the subcommand, parses its options, and runs it.
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "base/numbers.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/standard_descriptors.h"
@@ -63,6 +65,8 @@ int run(const Command& command, std::vector<std::string> arguments) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {
     return complain(usage_error, fmt::format("{}\nSee 'vp {} --help'.", error.what(), command.name));
+  } catch (const UnknownJob& unknown) {
+    return report(unknown.failure, unknown.name);
   }
   const int status = action();
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
@@ -92,12 +96,21 @@ int dispatch(std::vector<std::string> words) {
   return run(**found, {words.begin() + 1, words.end()});
 }
 
+// A caller that ignores SIGCHLD, or collects every child elsewhere, can be told our status on a pipe.
+int take_status_descriptor() {
+  const char* given = std::getenv("VP_STATUS_FD");
+  const int fd = given != nullptr ? parse_number<int>(given).value_or(-1) : -1;
+  ::unsetenv("VP_STATUS_FD");
+  return fd >= 0 && ::fcntl(fd, F_SETFD, FD_CLOEXEC) == 0 ? fd : -1;
+}
+
 }  // namespace
 }  // namespace vproc::cli
 
 int main(int argc, char** argv) {
   using namespace vproc::cli;
   fill_standard_descriptors();
+  const int status_descriptor = take_status_descriptor();
   int status = final_no;
   try {
     status = dispatch({argv + 1, argv + argc});
@@ -105,6 +118,7 @@ int main(int argc, char** argv) {
     complain(final_no, error.what());
   }
   std::fflush(nullptr);
+  if (status_descriptor >= 0) ::dprintf(status_descriptor, "%d\n", status);
   vproc::os::save_coverage();
   std::_Exit(status);  // The prompt need not wait for libraries to free their memory.
 }

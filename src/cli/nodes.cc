@@ -18,13 +18,17 @@ std::string_view role_of(const NodeRow& row) {
   return row.capacity.is_transient ? "transient" : "worker";
 }
 
-int list_nodes(bool json) {
+const Columns node_columns{
+    {"node", "state", "machine", "processes", "load", "cores", "memory", "cores_held", "memory_held", "tags",
+     "devices", "devices_held", "role", "moves", "why"},
+    {"node", "state", "machine", "load", "cores", "cores_held", "memory", "memory_held", "tags", "role"}};
+
+int list_nodes(const Layout& layout) {
+  const bool json = layout.json;
   const auto nodes = client::ask(client::ListNodes{});
   if (!nodes) return report(nodes.error());
   const auto occupancy = client::ask(client::ListRoom{});
-  Table table({"node", "state", "machine", "processes", "load", "cores", "memory", "cores_held",
-               "memory_held", "tags", "devices", "devices_held", "role", "moves", "why"},
-              json);
+  Table table(node_columns, layout);
   for (const NodeRow& row : *nodes) {
     room::Amount held;
     if (occupancy && occupancy->nodes.contains(row.node)) held = occupancy->nodes.at(row.node);
@@ -38,21 +42,22 @@ int list_nodes(bool json) {
     const auto size_cell = [json](std::uint64_t bytes, const std::string& text) {
       return json ? Cell(static_cast<std::int64_t>(bytes)) : Cell(text);
     };
+    const std::string why = remarks_on(row, occupancy.value_or(room::Occupancy()));
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
                std::int64_t{row.capacity.cores}, size_cell(row.capacity.memory, memory),
                occupancy ? Cell(static_cast<std::int64_t>(held.cores)) : Cell(),
                occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, devices,
                occupancy ? Cell(devices_held) : Cell(), role_of(row),
-               std::string_view(row.capacity.copies_ahead ? "live" : "frozen"),
-               remarks_on(row, occupancy.value_or(room::Occupancy()))});
+               std::string_view(row.capacity.copies_ahead ? "live" : "frozen"), why});
+    table.remark("", why);
   }
   table.print();
   return success;
 }
 
 const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
-  const auto json = std::make_shared<bool>();
-  add_json(app, *json);
+  const auto layout = std::make_shared<Layout>();
+  add_layout(app, *layout, node_columns);
   app.footer(
       "A node is up, suspect (silent or with no data path, and awaiting its verdict), draining or down.\n"
       "Its load is the cores that needs hold, plus its other processes that keep wanting a core.\n"
@@ -62,7 +67,7 @@ const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
       "or no-work if it only serves clients.\n"
       "Its moves are live if a large program runs on while its memory is copied from there, and frozen if\n"
       "the node's kernel or its copy_ahead setting does not allow that.");
-  return [json] { return list_nodes(*json); };
+  return [layout] { return list_nodes(*layout); };
 });
 
 }  // namespace

@@ -11,7 +11,10 @@
 #include <climits>
 
 #include "cli/table.h"
+#include "client/client.h"
+#include "client/node_requests.h"
 #include "files/start_apart.h"
+#include "net/directory.h"
 #include "os/accounts.h"
 
 namespace vproc::cli {
@@ -50,6 +53,13 @@ tl::unexpected<std::string> not_the_jobs(const std::string& path) {
 
 std::optional<std::string> objection_to_reading(const std::string& path, const std::string& host) {
   if (host.empty() || host == boost::asio::ip::host_name()) return std::nullopt;
+  const auto is_its_node_here = [&](const NodeRow& row) {
+    return host == "machine " + row.machine && net::Directory::for_client().find(row.node);
+  };
+  if (host.starts_with("machine ") &&
+      std::ranges::any_of(client::ask(client::ListNodes{}).value_or(std::vector<NodeRow>()),
+                          is_its_node_here))
+    return std::nullopt;
   return printable(path + " is " + host + "'s own, and is not on this machine");
 }
 
@@ -134,7 +144,7 @@ net::Outcome<> OutputFile::copy_from(Source& source, Pace pace) {
     if (count < 0) return net::system_failure("cannot read " + name);
     if (count == 0) return {};
     const ssize_t written = ::write(STDOUT_FILENO, buffer.data(), static_cast<std::size_t>(count));
-    if (written < 0 && errno == EPIPE) return {};
+    if (written < 0 && errno == EPIPE) return net::failure(reader_gone);
     if (written < 0 && errno != EAGAIN) return net::system_failure("cannot write the job's output");
     source.offset += std::max<ssize_t>(written, 0);
     bytes_copied_ += std::max<ssize_t>(written, 0);

@@ -19,6 +19,7 @@ std::optional<std::string> objection_to_reading(const std::string& path, const s
 class OutputFile {
  public:
   static constexpr Duration poll_period = 100ms;
+  static constexpr const char* reader_gone = "cannot write the job's output: its reader has gone";
 
   // Only a file that a job of `writer`'s can have written is read.
   explicit OutputFile(std::string path, Uid writer = root_uid) : path_(std::move(path)), writer_(writer) {}

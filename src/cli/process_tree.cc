@@ -84,6 +84,7 @@ std::string_view name_of(RunState state) {
     case RunState::sleeping: return "sleeping";
     case RunState::stopped: return "stopped";
     case RunState::queued: return "queued";
+    case RunState::held: return "held";
     case RunState::zombie: break;
   }
   return "zombie";

@@ -13,7 +13,8 @@ namespace {
 
 struct Options {
   std::optional<Pid> job, pid, group, session;
-  bool tree = false, partial = false, json = false;
+  bool tree = false, partial = false;
+  Layout layout;
 
   Scope narrowest() const {
     if (pid) return Scope::of(*pid);
@@ -29,10 +30,12 @@ struct Options {
   }
 };
 
-void print_rows(const std::vector<ProcessRow>& rows, bool json) {
-  Table table({"pid", "ppid", "pgid", "sid", "job", "node", "origin", "user", "state", "cpu_seconds",
-               "memory", "why", "command"},
-              json);
+const Columns process_columns{{"pid", "ppid", "pgid", "sid", "job", "node", "origin", "user", "state",
+                               "cpu_seconds", "memory", "why", "command"},
+                              {"pid", "ppid", "job", "node", "user", "state", "memory", "why", "command"}};
+
+void print_rows(const std::vector<ProcessRow>& rows, const Layout& layout) {
+  Table table(process_columns, layout);
   for (const ProcessRow& row : rows) {
     table.add({row.pid.number, row.ppid, row.pgid, row.sid, row.job, number_of(row.node),
                number_of(row.pid.origin()), user_name(row.uid), name_of(row.state),
@@ -58,10 +61,10 @@ int list_processes(const Options& options) {
   if (!listed) return report(listed.error());
 
   // Scripts get the same rows with or without --tree: each names its parent.
-  if (options.tree && !options.json) {
+  if (options.tree && !options.layout.json) {
     fmt::print("{}", draw_tree(rows));
   } else {
-    print_rows(rows, options.json);
+    print_rows(rows, options.layout);
   }
   for (const NodeId gap : listed->gaps) {
     warn(fmt::format("node {} did not answer, so its processes are missing", number_of(gap)));
@@ -71,7 +74,7 @@ int list_processes(const Options& options) {
 
 const Command ps("ps", "List processes", [](CLI::App& app) -> Action {
   const auto options = std::make_shared<Options>();
-  add_id(app, "-j,--job", options->job, "Only this job's");
+  add_job(app, "-j,--job", options->job, "Only this job's");
   add_id(app, "-p,--pid", options->pid, "Only this process");
   add_id(app, "-g,--group", options->group, "Only this process group's");
   add_id(app, "-s,--session", options->session, "Only this session's");
@@ -80,7 +83,7 @@ const Command ps("ps", "List processes", [](CLI::App& app) -> Action {
   // then lack processes. Use it to look at a farm while nodes fail. The gain was not measured. No journal
   // entry covers the choice; see docs/commands.md, and journal/bugs/core-8.md for how gaps are named.
   app.add_flag("--partial", options->partial, "Do not wait for silent nodes; name them on stderr");
-  add_json(app, options->json);
+  add_layout(app, options->layout, process_columns);
   app.footer(
       "Every process is listed once, zombies too, even while it moves. No match is an empty list.\n"
       "If the list cannot be had in full, nothing is printed and the status is 75.");

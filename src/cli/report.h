@@ -23,6 +23,8 @@ void warn(std::string_view message);
 int complain(int status, std::string_view message);
 int report(const client::Failure& failure, std::string_view subject = {});
 void report(const Notices& notices);
+// As Notices::describe, with operators' names.
+std::vector<std::string> describe(const Notices& notices);
 
 // What they would print goes to `to` instead, until this is called with null.
 void divert_warnings(std::function<void(std::string_view)> to);

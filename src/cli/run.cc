@@ -13,12 +13,13 @@
 #include <sstream>
 
 #include "base/first_line.h"
-#include "base/input_stamp.h"
 #include "base/launch_variables.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "cli/detached_input.h"
 #include "cli/foreground.h"
 #include "cli/own_tmp.h"
+#include "cli/plain_path.h"
 #include "cli/table.h"
 #include "client/limits.h"
 #include "files/anchor.h"
@@ -37,7 +38,8 @@ struct Options {
   client::StartJob request;
   std::optional<std::string> text;
   bool detach = false;
-  std::string output;
+  std::string input, output;
+  Words after, after_any;
   std::string script;  // The file that is run, unless there is `text`.
   bool is_stdin_the_script = false;
 };
@@ -74,6 +76,7 @@ struct Invocation {
   Words before;  // What the shell is given ahead of the user's words.
   Keys keys = Keys::whole_job;
   std::optional<std::string> script, piped_script;
+  bool heeds_first_line = false;
 };
 
 // Whoever may add to a folder could leave a `make` there.
@@ -91,14 +94,14 @@ bool is_strangers_namesake(const std::string& name) {
   return false;
 }
 
-bool is_refused_for_line_ends(const std::string& name, std::string_view text) {
-  if (!has_windows_first_line(text) && !is_shell_script_from_windows(text)) return false;
+bool is_refused_for_line_ends(const std::string& name, const FirstLine& line) {
+  if (line.kind != FirstLine::Kind::from_windows) return false;
   warn(fmt::format("{}: {}", name, advice_on_windows_lines));
   return true;
 }
 
 // A name with no slash means a file here if there is one, as for sh, and otherwise a program on PATH.
-std::optional<Invocation> invocation_of(std::string& name) {
+std::optional<Invocation> invocation_of(std::string& name, bool is_detached) {
   Invocation program{{"-c", R"(exec "$@")", shell_name}, Keys::foreground_group};
   std::error_code error;
   const fs::file_status file = fs::status(name, error);
@@ -113,24 +116,38 @@ std::optional<Invocation> invocation_of(std::string& name) {
   std::ifstream source(name, std::ios::binary);
   if (!fs::is_regular_file(file) || names_own_descriptor(name)) {  // Such as <(...), which no node can open.
     const std::string whole(std::istreambuf_iterator<char>(source), {});
-    if (is_refused_for_line_ends(name, whole)) return std::nullopt;
-    if (source.is_open() && is_shell_script(whole))
-      return Invocation{.before = shebang_options(whole, {"-c", "--", std::string(piped_script_text)}),
-                        .piped_script = whole};
+    FirstLine line = read_first_line(whole);
+    if (is_refused_for_line_ends(name, line)) return std::nullopt;
+    line.options.insert(line.options.end(), {"-c", "--", std::string(piped_script_text)});
+    if (source.is_open() && line.kind == FirstLine::Kind::shell_script)
+      return Invocation{.before = std::move(line.options), .piped_script = whole};
     warn(fmt::format("{}: only a script for sh can be read from there: put the program in a file", name));
     return std::nullopt;
   }
-  const std::string head = read_up_to(source, 256);
-  if (is_refused_for_line_ends(name, head)) return std::nullopt;
-  if (!source.is_open() || !is_shell_script(head)) {
+  std::string text = read_up_to(source, 256);
+  if (read_first_line(text).kind != FirstLine::Kind::program || from_shebang(text).starts_with("#!"))
+    text += read_up_to(source, client::Launch::longest_script + 1 - text.size());
+  FirstLine line = read_first_line(text);
+  if (is_refused_for_line_ends(name, line)) return std::nullopt;
+  const bool is_for_vsh = source.is_open() && line.kind == FirstLine::Kind::shell_script;
+  const bool is_sent =
+      is_for_vsh || (is_detached && !line.interpreter.empty() && access(name.c_str(), X_OK) == 0);
+  if (!is_sent) {
     if (!has_slash) name.insert(0, "./");
-    std::ranges::move(displaced_interpreter(head), std::back_inserter(program.before));
+    std::ranges::move(line.launcher, std::back_inserter(program.before));
     return program;
   }
-  Invocation script{shebang_options(head, {"--"})};
-  std::string text = head + read_up_to(source, client::Launch::longest_script - head.size());
-  if (is_refused_for_line_ends(name, text)) return std::nullopt;  // Its first line may be a long one.
-  if (source.eof() && !source.bad()) script.script = std::move(text);
+  Invocation script{.before = is_for_vsh ? std::move(line.options) : Words(),
+                    .heeds_first_line = !is_for_vsh};
+  script.before.emplace_back("--");
+  if (text.size() <= client::Launch::longest_script && !source.bad()) {
+    script.script = std::move(text);
+  } else if (is_detached) {
+    throw std::runtime_error(
+        fmt::format("{} cannot be sent: a detached job's script may have 3 MiB at most. With -c './SCRIPT' "
+                    "the job reads the file as it runs",
+                    name));
+  }
   return script;
 }
 
@@ -155,23 +172,18 @@ SignalMask signals_to_ignore() {
   return ignored;
 }
 
-// A detached job opens stdin again. A file that has been read in part is another's, such as a loop's list.
-void give_input(client::Launch& launch) {
-  struct stat file {};
-  if (fstat(STDIN_FILENO, &file) != 0 || !S_ISREG(file.st_mode) || file.st_size == 0 ||
-      (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) == O_WRONLY || lseek(STDIN_FILENO, 0, SEEK_CUR) != 0)
-    return;
-  std::string head(stamped_head_size, '\0');
-  head.resize(std::max<ssize_t>(pread(STDIN_FILENO, head.data(), head.size(), 0), 0));
-  std::error_code error;
-  std::string path = fs::read_symlink("/proc/self/fd/0", error);
-  if (!fs::equivalent(path, "/proc/self/fd/0", error)) path.clear();
-  // Other machines may know the directory only by the path with links, so a name in it is opened from there.
-  if (const std::string inside = fs::current_path() / ""; path.starts_with(inside))
-    path = "./" + path.substr(inside.size());
-  launch.environment.insert(launch.environment.begin(),
-                            fmt::format("{}={} {}", detached_input_variable,
-                                        stamp_of_input(head, file.st_size, file.st_mtim.tv_sec), path));
+client::Answer<void> find_prerequisites(Options& options) {
+  if (options.after.size() + options.after_any.size() > Prerequisite::most)
+    return client::failure(Error::invalid,
+                           fmt::format("a job may wait for {} others at most", Prerequisite::most));
+  for (const Words* words : {&options.after, &options.after_any}) {
+    for (const std::string& word : *words) {
+      const auto job = client::ask(client::FindLatestAttempt{job_led_by(job_meant_by("--after", word))});
+      if (!job) return client::failure(job.error().error, fmt::format("{}: {}", word, job.error().message));
+      options.request.after.push_back({*job, words == &options.after});
+    }
+  }
+  return {};
 }
 
 int launch(Options& options, Words arguments, Keys keys) {
@@ -180,13 +192,17 @@ int launch(Options& options, Words arguments, Keys keys) {
   launch.arguments = std::move(arguments);
   launch.arguments.insert(launch.arguments.begin(), shell_name);
   launch.directory = working_directory();
+  options.request.plain_path = plain_path();
   for (char** variable = environ; *variable != nullptr; ++variable) {
     // The shell would need an agent to find out that a PWD is out of date.
     const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
   }
   describe_own_files(launch, options.script);
-  if (options.detach && !options.is_stdin_the_script) give_input(launch);
+  if (options.detach && !options.is_stdin_the_script) {
+    if (const auto taken = take_detached_input(launch, !options.input.empty()); !taken)
+      return complain(final_no, taken.error());
+  }
   if (const SignalMask ignored = signals_to_ignore(); ignored != 0)
     launch.environment.push_back(fmt::format("{}{}", client::ignored_signals_variable, ignored));
   if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {
@@ -197,8 +213,9 @@ int launch(Options& options, Words arguments, Keys keys) {
   umask(launch.umask);
   launch.limits = client::own_limits();
   launch.niceness = getpriority(PRIO_PROCESS, 0);
-  const std::size_t script_size = launch.script ? launch.script->size() : 0;
-  if (client::request_frame(1, options.request).size() - script_size > client::longest_request / 2) {
+  const std::size_t size = client::request_frame(1, options.request).size();
+  const std::size_t in_files = launch.input.size() + (launch.script ? launch.script->size() : 0);
+  if (size - in_files > client::longest_request / 2 || size > client::longest_request) {
     return complain(final_no, "the script and environment are too long to send: put the script in a file");
   }
   if (options.detach) {
@@ -214,6 +231,13 @@ int launch(Options& options, Words arguments, Keys keys) {
   return Foreground::start(std::move(options.request), keys);
 }
 
+// There is then no script that could take a half-written picture for a finished one.
+bool is_one_shot(const Words& words) {
+  if (words.empty() || fs::path(words.front()).filename() != "need") return false;
+  const auto need = room::parse_need(std::vector<std::string_view>(words.begin() + 1, words.end()));
+  return need && need->each;
+}
+
 int run(Options& options, Words words) {
   if (!words.empty() && words.front() == "--") {
     if (!options.text) words.erase(words.begin());  // After a text it is $0, as in sh.
@@ -223,15 +247,18 @@ int run(Options& options, Words words) {
   if (words.empty() && !options.text) {
     return complain(usage_error, "name a script or program, or give -c TEXT. See 'vp run --help'.");
   }
+  options.request.may_overlap |= !options.text && is_one_shot(words);
   options.request.command =
       shortened(options.text.value_or(fmt::to_string(fmt::join(words, " "))), JobRecord::max_command);
-  auto invocation = options.text ? Invocation{{"-c", "--", *options.text}} : invocation_of(words.front());
+  auto invocation =
+      options.text ? Invocation{{"-c", "--", *options.text}} : invocation_of(words.front(), options.detach);
   if (!invocation) return not_found;
   if (!options.text && !names_own_descriptor(words.front())) options.script = words.front();
   std::error_code error;
   options.is_stdin_the_script = !options.text && fs::equivalent(words.front(), "/proc/self/fd/0", error);
   words.insert(words.begin(), invocation->before.begin(), invocation->before.end());
   options.request.launch.script = std::move(invocation->script);
+  options.request.launch.heeds_first_line = invocation->heeds_first_line;
   if (invocation->piped_script) {
     options.request.launch.environment.push_back(
         fmt::format("{}={}", piped_script_variable, *invocation->piped_script));
@@ -271,6 +298,10 @@ void add_job_options(CLI::App& app, client::StartJob& request) {
   app.add_option_function<std::string>("--priority", take_priority,
                                        "Of its needs, from -100 to 100 (default 0). See 'vp priority --help'")
       ->type_name("N");
+  // It is off so that status 0 means that the farm dropped no frame (journal/lost-work.md). Use it for a
+  // script that makes up for a lost need by itself, or can do without one.
+  app.add_flag("--allow-loss", request.allows_loss,
+               "A need that is lost to a failure or a deadline neither fails the job nor has it run again");
   app.add_option("--account", request.account, "Whose share of the farm its needs use. See 'vp share'")
       ->type_name("NAME")
       ->check(objection_to_label);
@@ -282,7 +313,7 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
       "-c", [options](const std::string& text) { options->text = text; },
       "Run this shell text; any words after it are $0, $1...");
   add_job_options(app, options->request);
-  app.add_option("--name", options->request.label, "A label for 'vp jobs' and 'vp top'")
+  app.add_option("--name", options->request.label, "Commands take it in place of the job's ID")
       ->check([](const std::string& name) {
         return name.size() <= JobRecord::max_name
                    ? ""
@@ -298,11 +329,17 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
   };
   app.add_option_function<std::string>(
          "--retry", take_retries,
-         "If node failure kills its first process, let its running needs finish, end the rest, and run "
-         "it again, up to N times. With --detach, 'vp resume' can run it again too")
+         "If its first process is lost, or a need is and is not retried, let its running needs finish, and "
+         "run "
+         "it again, up to N times")
       ->type_name("N");
+  // With this, a shot that has lost its script's machine goes on at once, and not after its longest frame. It
+  // is off because make, or a script that tests for files, would take a half-written picture for a finished
+  // one. Use it for a script that leaves that to `need -o` (journal/overlapping-attempts.md).
+  app.add_flag("--overlap", options->request.may_overlap,
+               "With --retry: begin the next attempt beside running needs that have -o. Not for make");
   // A detached job does not depend on the client or its machine. No reason for the default is recorded, but
-  // such a job reads only files, and its status and output must be fetched. Use it for a job that must
+  // such a job gets no input later, and its status and output must be fetched. Use it for a job that must
   // outlast the login. The gain was reasoned, not measured (journal/artists-machine.md).
   auto* detach = app.add_flag(
       "-d,--detach", options->detach,
@@ -310,11 +347,28 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
   app.add_option("-o,--output", options->output,
                  "The file for a detached job's output (default: vp-JOB.out here)")
       ->needs(detach);
+  app.add_option("--input", options->input, "With -: read stdin to its end, and give that to a detached job")
+      ->check(CLI::IsMember({"-"}))
+      ->needs(detach);
+  app.add_option("--after", options->after,
+                 "Begin once that job's latest attempt has given 0. May be repeated")
+      ->type_name("JOB")
+      ->allow_extra_args(false)
+      ->needs(detach);
+  app.add_option("--after-any", options->after_any,
+                 "Begin once that job has ended, however it did. May be repeated")
+      ->type_name("JOB")
+      ->allow_extra_args(false)
+      ->needs(detach);
+  app.callback([options] {
+    if (const auto found = find_prerequisites(*options); !found) throw UnknownJob{"", found.error()};
+  });
   app.prefix_command();
   app.footer(R"(After the options comes SCRIPT|PROGRAM [ARG...], unless there is -c.
 
 The job has this directory, environment, stdin, stdout and stderr. vp returns when no process of the job
-is left, with the first process's status (128 + the signal if it was killed).
+is left, with the first process's status (128 + the signal if it was killed). If a need was lost,
+0 becomes 1.
 
 Ctrl-C sends SIGINT once to every process of the job. What is left after the grace, or at a second
 Ctrl-C, gets SIGKILL. SIGTERM and SIGHUP do likewise. Ctrl-Z stops the whole job, and fg continues it.
@@ -342,7 +396,7 @@ const Command shell_command("shell", "An interactive shell on the cluster", [](C
 
 const Command attach_command("attach", "Bring a job to the foreground here", [](CLI::App& app) -> Action {
   const auto job = std::make_shared<std::optional<Pid>>();
-  add_id(app, "JOB", *job, "The job's ID")->required();
+  add_job(app, "JOB", *job)->required();
   app.footer(
       "From now on the job has these streams, and Ctrl-C and Ctrl-Z act as for 'vp run'. A client that\n"
       "had it is turned away. If the job was started with --detach, it outlives this client too, and its\n"

@@ -65,7 +65,7 @@ void SignalRelay::aim(const client::Attached& job) {
 void SignalRelay::await_signals() {
   signals_.async_wait(
       boost::asio::posix::stream_descriptor::wait_read, [this](boost::system::error_code gone) {
-        if (gone) return;
+        if (gone || stands_aside_) return;
         for (signalfd_siginfo info{}; read(signals_.native_handle(), &info, sizeof info) > 0;) {
           const int signal = static_cast<int>(info.ssi_signo);
           const bool from_terminal = info.ssi_code == SI_KERNEL;
@@ -236,6 +236,7 @@ void SignalRelay::interrupt(int signal) {
     killed_at_ = std::chrono::steady_clock::now();
     cluster_.start(client::SendSignal{fresh_request(), Scope::of(job_->job), SIGKILL}, complain_unless_ended,
                    client::IfLost::repeat_early);
+    hooks_.killing();
     if (cluster_.is_out_of_touch()) on_out_of_touch();
   } else if (std::chrono::steady_clock::now() - killed_at_ > kill_patience) {
     hooks_.exasperated();
@@ -248,6 +249,15 @@ void SignalRelay::on_out_of_touch() {
 }
 
 void SignalRelay::on_job_ended() { job_has_ended_ = true; }
+
+void SignalRelay::stand_aside() {
+  stands_aside_ = true;
+  signals_.cancel();
+}
+
+void SignalRelay::take_signals_back() {
+  if (std::exchange(stands_aside_, false)) await_signals();
+}
 
 void SignalRelay::release() {
   is_released_ = true;

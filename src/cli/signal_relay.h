@@ -30,6 +30,7 @@ class SignalRelay {
     std::function<void(bool)> suspending;       // From a Ctrl-Z, until vp stops or need no longer.
     std::function<void(bool)> unheard;          // While a Ctrl-C for a group finds no node.
     std::function<void()> stopping, continued;  // Around vp's own stop.
+    std::function<void()> killing;              // SIGKILL has been sent to the whole job.
     std::function<void()> exasperated;  // Ctrl-C yet again, when the cluster has not acted on the last.
   };
 
@@ -45,8 +46,12 @@ class SignalRelay {
   void follow_stop();                                                     // The job has stopped itself.
   bool had_ctrl_c() const { return had_ctrl_c_; }                         // From the terminal.
   bool is_interrupting() const { return stage_ == Stage::interrupting; }  // No node has answered yet.
+  bool is_idle() const { return stage_ == Stage::running && queue_.empty() && !suspension_ && !is_warning_; }
   void on_job_ended();
   void release();  // The job is not ours, so from now on signals are for vp alone.
+  // While a later attempt's relay takes the signals, and when that has gone.
+  void stand_aside();
+  void take_signals_back();
   bool awaits_record_of_stop() const { return suspension_ && suspension_->is_sent; }
 
  private:
@@ -74,6 +79,7 @@ class SignalRelay {
   Hooks hooks_;
   boost::asio::posix::stream_descriptor signals_;
   bool deaf_to_terminal_ = false;  // vp was started with `&`, so the terminal's Ctrl-C is not meant for it.
+  bool stands_aside_ = false;
   std::optional<client::Attached> job_;
   std::set<int> early_;  // What came before the job was named.
 

@@ -26,17 +26,18 @@ int steer(const Options& options) {
     return *answer;
   });
   if (!job) return report(job.error(), std::to_string(options.job->number));
-  const auto& [priority, cores, memory] = job->settings;
+  const room::JobSettings& settings = job->settings;
   Table table({"job", "priority", "cores_limit", "memory_limit"}, options.json);
-  table.add({job->job.number, std::int64_t{priority.value}, cores.value ? Cell(*cores.value) : Cell(),
-             memory.value ? Cell(Bytes{*memory.value}) : Cell()});
+  table.add({job->job.number, std::int64_t{settings.priority.value},
+             settings.cores.value ? Cell(*settings.cores.value) : Cell(),
+             settings.memory.value ? Cell(Bytes{*settings.memory.value}) : Cell()});
   table.print();
   return success;
 }
 
 const Command priority_command("priority", "Show or change a job's priority", [](CLI::App& app) -> Action {
   const auto options = std::make_shared<Options>();
-  add_id(app, "JOB", options->job, "The job's ID")->required();
+  add_job(app, "JOB", options->job)->required();
   const auto take = [options](const std::string& text) {
     options->change.priority =
         static_cast<room::Priority>(whole_number("N", text, room::lowest_priority, room::highest_priority));
@@ -45,14 +46,15 @@ const Command priority_command("priority", "Show or change a job's priority", []
   add_json(app, options->json);
   app.footer(
       "The needs of a higher priority get room first, whatever the shares. Above 0 they also evict lower\n"
-      "needs that have --evict. Only operators may go above 0, or change another user's job.");
+      "needs that have --evict. Only operators may go above 0, or change another user's job.\n"
+      "What an operator has lowered, only an operator may raise.");
   return [options] { return steer(*options); };
 });
 
 const Command limit_command(
     "limit", "Show or change how much a job's needs may have", [](CLI::App& app) -> Action {
       const auto options = std::make_shared<Options>();
-      add_id(app, "JOB", options->job, "The job's ID")->required();
+      add_job(app, "JOB", options->job)->required();
       const auto take_cores = [options](const std::string& text) {
         std::optional<std::uint32_t>& cores = options->change.cores.emplace();
         if (text != no_limit)
@@ -74,7 +76,8 @@ const Command limit_command(
       add_json(app, options->json);
       app.footer(
           "Needs that are running go on as they are. The limits pass to the job's next attempt, and through\n"
-          "'vp resume'. Only the job's user and operators may change them.");
+          "'vp resume'. Only the job's user and operators may change them.\n"
+          "What an operator has lowered, only an operator may raise.");
       return [options] { return steer(*options); };
     });
 

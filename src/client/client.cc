@@ -48,6 +48,7 @@ std::optional<net::Passport> Client::passport() const { return uplink_->passport
 boost::asio::io_context& Client::loop() { return uplink_->loop(); }
 void Client::wait() { uplink_->loop().run_one(); }
 void Client::move_on() { uplink_->move_on(); }
+void Client::leave_refusing_node() { uplink_->leave_refusing_node(); }
 bool Client::move_to(NodeId node) { return uplink_->move_to(node); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }

@@ -112,7 +112,8 @@ class Client {
   void wait();
   // Goes to another node, as if this one were lost. Not from inside a call's callback.
   void move_on();
-  bool move_to(NodeId node);  // Likewise. False if that one does not answer.
+  void leave_refusing_node();  // Likewise, once this one has turned the client's job away.
+  bool move_to(NodeId node);   // Likewise. False if that one does not answer.
   // Whether its node has gone or is silent, and the last search found no other.
   bool is_out_of_touch() const;
   // Called after each such search.

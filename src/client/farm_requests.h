@@ -69,6 +69,25 @@ struct AdjustShare {
   std::optional<ViewNumber> view;
 };
 
+// Sets one of the settings of likeness/shared_folders.h. Repeat it until the answer is `in_force`. With no
+// key it only reads.
+struct DeclareFolder {
+  static constexpr std::string_view name = "folder";
+  struct Reply {
+    std::map<std::string, std::string> settings;
+    bool in_force = false;  // On every node.
+    ViewNumber view = 0;
+    bool may_declare = false;
+    // Of the node that answers.
+    bool is_callers_worker = false;  // It is on the caller's machine, and is meant to work.
+    std::string own_tmp, remark;
+    std::set<std::string> undeclared;
+    bool is_getting_ready = false;  // It takes no work yet, and may soon with no help.
+  };
+  std::string key, value;
+  std::optional<ViewNumber> view;
+};
+
 // Voids the tickets that a user was given up to a view. Repeat it until the answer is `in_force`.
 struct RevokeTickets {
   static constexpr std::string_view name = "revoke";

@@ -19,6 +19,7 @@ inline constexpr Duration max_grace = 24h * 365;
 // The first process of a job, which is always a shell: a real program is its `exec "$@"`.
 struct Launch {
   static constexpr std::size_t longest_script = 3 << 20;  // The job reads a longer one for itself.
+  static constexpr std::size_t longest_input = 3 << 20;
 
   std::vector<std::string> arguments;  // The shell's own, as for sh(1).
   std::vector<std::string> environment;
@@ -26,13 +27,17 @@ struct Launch {
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
   int niceness = 0;
-  // For a node on another machine, which must not take its own local places for the client's.
+  // For messages, and for a node on another machine, which must not take its own /run for the client's.
   std::string host;
   // The directory, the arguments that name files, and the first file of the user's in /tmp that is mentioned
   // anywhere. They have no links in them. Unless the client has the farm's /tmp, as it does in a job, there
   // follow an empty one and the user's names in the client's /tmp.
   std::vector<std::string> own_paths;
-  std::optional<std::string> script;  // The text of the file that `arguments` name, if it is for vsh.
+  // The text of the file that `arguments` name, if it is for vsh, or if the job is detached.
+  std::optional<std::string> script;
+  bool heeds_first_line = false;  // As in Briefing.
+  std::string input;              // A detached job's stdin.
+  bool lacks_input = false;       // That was a pipe, which the job has not been given.
 };
 
 // Random, and the same on all of one client's connections.
@@ -77,6 +82,7 @@ struct StartJob {
   std::string command;  // For listings.
   ClientLayout layout;
   std::vector<SharedLog> logs;
+  std::uint64_t plain_path = 0;  // As in Briefing.
   PlacePolicy place = PlacePolicy::automatic;
   Duration grace = 2s;
   bool detached = false;
@@ -94,8 +100,12 @@ struct StartJob {
   std::optional<std::pair<JobId, ClientToken>> follows;
   std::string account;  // Empty for the default one.
   room::Priority priority = 0;
+  std::string real_output;          // `output` with no links, as the client has it.
+  bool allows_loss = false;         // As in JobRecord.
+  bool may_overlap = false;         // As in JobRecord.
+  std::vector<Prerequisite> after;  // For a detached job.
 
-  bool has_attempts() const { return has_retry_option || retries > 0 || attempt > 1; }
+  bool has_attempts() const { return has_retry_option || retries > 0 || attempt > 1 || !after.empty(); }
 };
 
 // Fails as that request would be refused, and starts nothing.
@@ -112,6 +122,14 @@ struct SettleStart {
   using Reply = bool;  // False from any other node.
   NodeId node{};
   ClientToken client{};
+};
+
+// For the client of a job that has lost its first process: whether it may ask for the next attempt now,
+// beside the needs that still run. `refused` if it never may.
+struct MayOverlap {
+  static constexpr std::string_view name = "may overlap";
+  using Reply = bool;
+  JobId job;
 };
 
 // Takes the job over from its last client, and is answered as StartJob is. Repeat it after `unavailable`.
@@ -211,6 +229,7 @@ struct ExplainJob {
   static constexpr Duration patience = 150ms;  // With each node of the job.
   using Reply = std::string;
   JobId job;
+  bool only_silence = false;  // The phrase is empty unless silent nodes are all that it waits for.
 };
 
 // For a job whose first client's stdout is a pipe: looks for a process whose node may yet write to that.
@@ -246,12 +265,29 @@ struct FindLatestAttempt {
   JobId job;
 };
 
-// `vp resume`. If the cluster has run the job again by itself, its last attempt is meant. The reply is the
-// one successor that the attempt ever gets, so this may be repeated.
+// The job that a user means by its `--name`: see jobs/job_names.h.
+struct FindNamedJob {
+  static constexpr std::string_view name = "find named job";
+  struct Reply {
+    JobId first, latest;  // Of its attempts.
+  };
+  std::string label;
+};
+
+// Those that are still listed, from the first to the latest. Their progress may be seconds old.
+struct ListAttempts {
+  static constexpr std::string_view name = "list attempts";
+  using Reply = std::vector<JobRecord>;
+  JobId job;  // Any of them.
+};
+
+// `vp resume`, which first finds the latest attempt. If the cluster has run the job again by itself, its last
+// attempt is meant. The reply is the one successor that the attempt ever gets, so this may be repeated.
 struct RunJobAgain {
   static constexpr std::string_view name = "run again";
   using Reply = JobId;
   JobId job;
+  std::vector<Redo> redos;
 };
 
 // `vp priority` and `vp limit`. If the job has been run again, its last attempt is meant. Once a change is

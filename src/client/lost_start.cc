@@ -53,7 +53,7 @@ Answer<std::optional<JobRecord>> find_lost_start(Client& cluster, NodeId asked, 
     if (!job) break;
     if (!*job) return job;
     const JobRecord& found = **job;
-    if (found.status == Status::node_failure() && found.retries == 0) break;
+    if (found.status == Status::node_failure() && !found.has_retries()) break;
     if (found.status || cluster.call(SendSignal{{random_name(), 1}, Scope::of(leader_of(found.id))}))
       return job;
   }

@@ -1,4 +1,4 @@
-// Requests about processes. Each but Requeue may be repeated on another node.
+// Requests about processes. Each but Requeue and an order to requeue may be repeated on another node.
 #pragma once
 
 #include <vector>
@@ -53,6 +53,15 @@ struct Requeue {
   static constexpr std::string_view name = "requeue";
   using Reply = Done;
   Pid pid;  // Of any process of the attempt, or of its `need`.
+};
+
+// It is answered once the need has taken the order.
+struct OrderNeed {
+  static constexpr std::string_view name = "order need";
+  using Reply = Done;
+  Pid pid;  // The process that ran `need`.
+  NeedOrder::Kind kind{};
+  std::string names;  // As in NeedOrder.
 };
 
 }  // namespace vproc::client

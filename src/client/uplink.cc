@@ -122,7 +122,11 @@ Answer<NodeId> Uplink::find_node_on(std::string_view machine) {
 void Uplink::adopt(net::Dialed dialed) {
   if (dialer_.passport()) ticket_of_line_ = dialer_.passport()->ticket.key;
   if (line_) former_.push_back({node_, std::move(line_->channel)});
-  if (former_.size() > max_former) former_.pop_front();
+  if (former_.size() > max_former) {
+    const auto closed =
+        std::ranges::find(former_, nullptr, [](const auto& left) { return left.channel.get(); });
+    former_.erase(closed != former_.end() ? closed : former_.begin());
+  }
   node_ = dialed.node;
   // Were our kernel to give the line up, it would later reset it, and the node take that for our exit. Its
   // probes also tell the node that this machine lives, while we are stopped.
@@ -326,6 +330,11 @@ std::vector<NodeId> Uplink::nodes_tried() const {
   std::vector<NodeId> nodes{node_};
   for (const net::Dialed& left : former_) nodes.push_back(left.node);
   return nodes;
+}
+
+void Uplink::leave_refusing_node() {
+  const bool has_line = line_ != nullptr;
+  if (move_on() && has_line) former_.back().channel.reset();
 }
 
 bool Uplink::move_on() {

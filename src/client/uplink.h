@@ -37,7 +37,8 @@ class Uplink {
   // silent for a moment, another gets the request too, and the first reply counts.
   void hurry(std::string_view frame);
   bool has_input() const;
-  bool move_on();  // False if no node answered.
+  bool move_on();              // False if no node answered.
+  void leave_refusing_node();  // Its line holds no job, and so is not kept.
   bool move_to(NodeId node);
   // If our ticket has lapsed, connects anew with one from this machine: from its file, if that has been
   // replaced, or from a node here, which needs none.

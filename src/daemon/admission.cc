@@ -69,31 +69,32 @@ std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::
 
 // A job's processes can neither regain the right to new privileges, nor cease to descend from their spawner,
 // which adopts their orphans.
-bool may_be_in_job(int socket, std::size_t& looks) {
+InJob find_if_in_job(int socket, std::size_t& looks) {
   const std::optional<pid_t> caller = net::peer_pid(socket);
   const std::optional<Uid> user = net::peer_uid(socket);
-  if (!caller || !user) return true;
-  if (*caller == 0) return false;
+  if (!caller || !user) return InJob::maybe;
+  if (*caller == 0) return InJob::no;
   std::string status = status_of(*caller);
   const std::size_t ids = status.find("\nUid:");
   const std::string id = fmt::format("\t{}\t", static_cast<std::uint32_t>(*user));
   // The caller may have ended, and its PID be another's.
-  if (ids == std::string::npos || status.find(id, ids) > status.find('\n', ids + 1)) return true;
-  if (status.find("\nNoNewPrivs:\t0\n") != std::string::npos) return false;
+  if (ids == std::string::npos || status.find(id, ids) > status.find('\n', ids + 1)) return InJob::maybe;
+  if (status.find("\nNoNewPrivs:\t0\n") != std::string::npos) return InJob::no;
   const std::string spawners_name = fmt::format("Name:\t{}\n", agent::spawner_name);
   pid_t process = *caller;
   for (int ancestors = 0; ancestors < most_ancestors; ++ancestors) {
     looks += 1 + status.size() / 4096;
-    if (looks > most_looks) return true;
+    if (looks > most_looks) return InJob::maybe;
     const std::optional<pid_t> parent = parent_in(status);
-    if (!parent || status.starts_with(spawners_name)) return true;
+    if (!parent) return InJob::maybe;
+    if (status.starts_with(spawners_name)) return *parent == ::getpid() ? InJob::of_this_node : InJob::maybe;
     // A process that is reaped while its status is read seems to have no parent too, but cannot be read
     // again.
-    if (*parent == 0) return parent_in(status_of(process)) != 0;
+    if (*parent == 0) return parent_in(status_of(process)) != 0 ? InJob::maybe : InJob::no;
     process = *parent;
     status = status_of(process);
   }
-  return true;
+  return InJob::maybe;
 }
 
 }  // namespace vproc

@@ -28,6 +28,9 @@ struct AccessRules {
   // because only the studio knows who its wranglers are. Set it so that they need no root
   // (journal/steering.md).
   std::set<std::uint32_t> operator_groups;
+  // `owner`: that user may drain and undrain this node. It is empty because most machines are nobody's. Set
+  // it on an artist's desk that also renders. No gain was measured (journal/changing-farm.md).
+  std::optional<Uid> owner;
 
   net::Identity identity_of_local(net::Identity caller) const;
   bool is_operator(const net::Identity& caller) const;
@@ -39,9 +42,10 @@ struct AccessRules {
 std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::Credentials& credentials,
                                     const View& view);
 
-// Whether the process at the other end of a Unix socket belongs to a job, of any node of this machine, or we
-// cannot tell. Such a caller gets no ticket, or a ticket could run a job that fetches its successor.
-// `looks` counts the ancestors that it has looked at for this user lately. After too many it cannot tell.
-bool may_be_in_job(int socket, std::size_t& looks);
+// Whether the process at the other end of a Unix socket belongs to a job, of any node of this machine. A
+// caller that may gets no ticket, or a ticket could run a job that fetches its successor. `looks` counts the
+// ancestors that it has looked at for this user lately. After too many it cannot tell.
+enum class InJob : std::uint8_t { no, maybe, of_this_node };
+InJob find_if_in_job(int socket, std::size_t& looks);
 
 }  // namespace vproc

@@ -6,6 +6,7 @@
 #include "files/digests.h"
 #include "files/file_server.h"
 #include "files/stall_watch.h"
+#include "files/used_mounts.h"
 #include "native/native_agent.h"
 #include "native/process/will.h"
 #include "os/coverage.h"
@@ -21,6 +22,7 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords users) {
                     {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
   files::share_digests(users.first(users.size() / 8));
   files::FileServer files(self, users.subspan(users.size() / 8));
+  files::serve_flushes(self);
   NativeAgent programs(self, files);
   procview::JobProc proc(self, programs.directory());
   files::StallWatch stalls(self, files, [&programs] { return programs.real_threads(); });

@@ -179,7 +179,7 @@ bool AttachedClients::is_needed() const {
 bool AttachedClients::has_job_without_retries(const Session& session, JobId job) const {
   const auto attachment = attachments_.find(&session);
   return attachment != attachments_.end() && attachment->second->job.id == job &&
-         attachment->second->job.retries == 0;
+         !attachment->second->job.has_retries() && attachment->second->job.overlapped.empty();
 }
 
 Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
@@ -220,7 +220,9 @@ void AttachedClients::attach(const Session& session, const JobRecord& job, const
 void AttachedClients::offer_outputs(const Session& session, const ClientLayout& layout) {
   for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
     const std::uint64_t inode = layout.output_files.at(fd - STDOUT_FILENO);
-    if (session.real_pid > 0 && layout.kinds.at(fd) == ClientLayout::Kind::file && inode != 0)
+    const bool is_file =
+        layout.kinds.at(fd) == ClientLayout::Kind::file || layout.kinds.at(fd) == ClientLayout::Kind::result;
+    if (session.real_pid > 0 && is_file && inode != 0)
       streams_of(session)->offer(
           {session.real_pid, fd, inode, layout.outputs_may_stall.at(fd - STDOUT_FILENO)});
   }

@@ -67,11 +67,6 @@ bool limit(const fs::path& folder, std::uint64_t bytes) {
   return set(folder / "memory.max", std::to_string(bytes));
 }
 
-std::uint64_t kills_in(const fs::path& folder) {
-  const char* events = is_version_1(folder) ? "memory.oom_control" : "memory.events";
-  return std::strtoull(value_in(folder / events, "oom_kill ").c_str(), nullptr, 10);
-}
-
 std::set<fs::path> cgroups_of_needs(const fs::path& folder) {
   std::set<fs::path> found;
   std::error_code error;
@@ -164,6 +159,17 @@ void Cgroups::confine(const Vproc& process, pid_t real_pid) {
     if (!set(folder / "cgroup.procs", std::to_string(real_pid)) && errno != ESRCH)
       spdlog::warn("cannot put a program in the cgroup {}: {}", folder.native(), std::strerror(errno));
   });
+}
+
+// `oom_kill` also counts the kills of a machine that is itself out of memory. The need's own limit can have
+// caused no more of them than the times that it was reached.
+std::uint64_t Cgroups::kills_in(const fs::path& folder) {
+  const auto count = [&](const char* file, const char* key) {
+    return std::strtoull(value_in(folder / file, key).c_str(), nullptr, 10);
+  };
+  if (is_version_1(folder))
+    return std::min(count("memory.oom_control", "oom_kill "), count("memory.failcnt", ""));
+  return std::min(count("memory.events", "oom_kill "), count("memory.events", "oom "));
 }
 
 // The kernel counts a kill before it sends the signal.

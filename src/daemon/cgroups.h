@@ -19,6 +19,8 @@ class Cgroups {
  public:
   // Once, before the daemon starts any process. Gives the node's own folder in the subtree.
   static net::Outcome<std::filesystem::path> prepare(const std::filesystem::path& named, NodeId node);
+  // How many of a cgroup's programs were killed because it had reached its own limit.
+  static std::uint64_t kills_in(const std::filesystem::path& folder);
 
   // Adds itself to the host's ProgramHooks and to RoomHooks::released.
   Cgroups(std::filesystem::path folder, room::Room& room, NativeHost& programs);

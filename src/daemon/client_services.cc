@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "client/node_requests.h"
+#include "daemon/job_finder.h"
 #include "daemon/process_service.h"
 
 namespace vproc {
@@ -14,6 +15,7 @@ ClientServices::ClientServices(Node& node, Store& store, Ledger& ledger, Streams
       jobs_(sessions_, ledger, streams, shell, scratch, host),
       history_(node, sessions_, ledger, jobs_.collector()) {
   serve_processes(sessions_, jobs_.reruns(), store);
+  serve_job_finding(sessions_, ledger);
   sessions_.on<client::ListNodes>(
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {
         directory.list([call](const std::vector<NodeRow>& rows) { call.reply(rows); });

@@ -1,12 +1,17 @@
 #include "daemon/config.h"
 
+#include "base/spans.h"
+
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <boost/asio/ip/host_name.hpp>
+#include <boost/crc.hpp>
 #include <set>
 
+#include "daemon/auto_number.h"
+#include "likeness/shared_folders.h"
 #include "native/native_host.h"
 #include "os/accounts.h"
 #include "os/machine.h"
@@ -96,6 +101,7 @@ class Section {
   }
 
   bool has(std::string_view key) const { return table_.contains(key); }
+  bool has_text(std::string_view key) const { return table_[key].is_string(); }
 
   std::vector<std::string> keys() const {
     std::vector<std::string> all;
@@ -115,7 +121,25 @@ class Section {
   Complaint& complaint_;
 };
 
+NodeId read_node(Section& top) {
+  if (!top.has_text("node")) return static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
+  if (top.text("node") != "auto")
+    top.complain("node", fmt::format(R"(must be a whole number from 1 to {}, or "auto")", max_node));
+  return no_node;
+}
+
+std::uint16_t read_port(Section& top) {
+  return static_cast<std::uint16_t>(top.integer("port", 1, 65535).value_or(usual_node_port));
+}
+
+net::Address find_address(Section& top, const EtcdOptions& etcd) {
+  const auto address = address_that_reaches(etcd.endpoints, read_port(top));
+  if (!address) top.miss_name("address", "is not given, and " + address.error());
+  return address.value_or(net::Address());
+}
+
 net::Address read_address(Section& top) {
+  if (top.has("port")) top.complain("port", "is only for a file with no `address`, which has its own");
   const std::string text = top.text("address").value_or("");
   const auto address = net::Address::resolve(text);
   if (!address && HostPort::parse(text)) {
@@ -126,6 +150,15 @@ net::Address read_address(Section& top) {
   if (address && (address->text().starts_with("0.0.0.0:") || address->text().starts_with("[::]:")))
     top.complain("address", "must be one that other nodes can call, not a wildcard");
   return address.value_or(net::Address());
+}
+
+// No two daemons of a machine have the same `address`, or with none the same `port`.
+std::string lasting_name_of(Section& top, NodeId node) {
+  if (node != no_node) return std::to_string(number_of(node));
+  const std::string given = top.text("address").value_or(std::to_string(read_port(top)));
+  boost::crc_32_type sum;
+  sum.process_bytes(given.data(), given.size());
+  return fmt::format("auto{:08x}", sum.checksum());
 }
 
 EtcdOptions read_etcd(Section etcd) {
@@ -158,20 +191,27 @@ ties::Places read_places(Section& top, bool is_on_loopback) {
   // `uncompared`, or `--uncompared`: no machine is passed over for what it has at these paths. It is empty
   // because a difference may change a frame. List those that are known not to (journal/unlike-machines.md).
   if (top.has("uncompared")) places.uncompared = top.texts("uncompared", true);
-  // `local_places`, or `--local`: what is made in these folders ties a process to its machine. It
-  // is empty because only the operator knows which other folders are not shared. Name each that jobs use,
-  // such as a local disk. Its own gain was not measured (journal/ties.md).
-  for (const std::string& place :
-       top.has("local_places") ? top.texts("local_places", true) : std::vector<std::string>{}) {
-    places.local.push_back(ties::normal_path(place));
-    if (const auto objection = ties::objection_to_local_place(places.local.back()))
-      top.complain("local_places", fmt::format("has '{}', which {}", place, *objection));
-  }
   // `scratch`, or `--scratch`: it holds the farm's /tmp and each job's TMPDIR. It has no default because only
   // the operator knows a shared folder. Set it on every farm of several machines (journal/one-tmp.md).
   places.scratch = ties::normal_path(top.text("scratch").value_or(""));
   if (const auto objection = ties::objection_to_scratch(places.scratch); objection && top.has("scratch"))
     top.complain("scratch", *objection);
+  // `local_places`, or `--local`: a process that uses one of these folders goes to the machine where its job
+  // was submitted. It is empty because only the operator knows which folders are not shared. Name each in
+  // which jobs find inputs or leave results, such as a local disk (journal/local-places.md).
+  for (const std::string& place :
+       top.has("local_places") ? top.texts("local_places", true) : std::vector<std::string>{}) {
+    std::error_code unresolved;
+    const std::string given = ties::normal_path(place);
+    const std::string real =
+        given.starts_with('/') ? std::filesystem::weakly_canonical(given, unresolved) : "";
+    for (const std::string& path : std::set{given, real.empty() ? given : real}) {
+      if (const auto objection = ties::objection_to_local_place(path, places.scratch))
+        top.complain("local_places", fmt::format("has '{}', which {}", place, *objection));
+      places.local.push_back(path);
+      places.at_home.push_back(path);
+    }
+  }
   return places;
 }
 
@@ -194,6 +234,20 @@ mounts::Declarations read_mounts(Section& top, const ties::Places& places) {
           .refreshable = read_paths(top, "refreshable", mounts::objection_to_declared_mount),
           .unchanging = read_paths(top, "unchanging", mounts::objection_to_unchanging),
           .own = places.local};
+}
+
+FolderSettings read_shared(Section& top) {
+  FolderSettings settings;
+  std::optional<Section> section = top.has("shared") ? top.section("shared") : std::nullopt;
+  if (!section) return settings;
+  for (const std::string& key : section->keys()) {
+    settings[key] = section->text(key).value_or("");
+    if (const auto objection = likeness::objection_to_folder_setting(key, settings[key]))
+      section->complain(key, *objection);
+  }
+  if (settings.size() > likeness::SharedFolder::most)
+    top.complain("shared", fmt::format("may have {} entries at most", likeness::SharedFolder::most));
+  return settings;
 }
 
 Capacity read_capacity(Section& top) {
@@ -275,6 +329,15 @@ std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view k
   return ids;
 }
 
+std::optional<Uid> read_owner(Section& top) {
+  const std::optional<std::string> name = top.text("owner");
+  if (!name) return std::nullopt;
+  if (const auto id = os::user_named(*name)) return Uid{*id};
+  top.miss_name("owner",
+                fmt::format("is '{}', whom this machine does not know; a number in quotes will do", *name));
+  return std::nullopt;
+}
+
 std::string read_history(Section& top, const Config& config) {
   std::filesystem::path beside = config.places.scratch;
   if (beside.empty() && !config.places.has_farms_tmp)
@@ -284,18 +347,57 @@ std::string read_history(Section& top, const Config& config) {
 }
 
 Config read_config(Section top) {
-  top.expect({"node", "address", "credentials", "etcd"},
-             {"machine",          "transport",    "folder",           "faults",         "log_level",
-              "log_format",       "stop_timeout", "takes_work",       "lease_ms",       "client_timeout",
-              "cgroup",           "user_agents",  "user_files",       "user_processes", "user_memory_mib",
-              "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
-              "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
-              "reconnects",       "allow_users",  "allow_groups",     "root_squash",    "exact",
-              "refreshable",      "unchanging",   "single_machine",   "uncompared",     "transient",
-              "operator_groups",  "devices",      "history"});
+  top.expect({"node", "credentials", "etcd"}, {"address",
+                                               "port",
+                                               "lowest_node",
+                                               "leave_after_idle",
+                                               "owner",
+                                               "machine",
+                                               "transport",
+                                               "folder",
+                                               "faults",
+                                               "log_level",
+                                               "log_format",
+                                               "stop_timeout",
+                                               "takes_work",
+                                               "lease_ms",
+                                               "client_timeout",
+                                               "cgroup",
+                                               "user_agents",
+                                               "user_files",
+                                               "user_processes",
+                                               "user_memory_mib",
+                                               "user_connections",
+                                               "scratch",
+                                               "local_places",
+                                               "untied_names",
+                                               "cores",
+                                               "memory",
+                                               "tags",
+                                               "nodes_on_machine",
+                                               "needs",
+                                               "copy_ahead",
+                                               "reconnects",
+                                               "allow_users",
+                                               "allow_groups",
+                                               "root_squash",
+                                               "exact",
+                                               "refreshable",
+                                               "unchanging",
+                                               "single_machine",
+                                               "uncompared",
+                                               "transient",
+                                               "keep_jobs",
+                                               "operator_groups",
+                                               "devices",
+                                               "history",
+                                               "shared"});
   Config config;
-  config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
-  config.address = read_address(top);
+  config.node = read_node(top);
+  config.lowest_node = static_cast<NodeId>(top.integer("lowest_node", 1, max_node).value_or(1));
+  if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
+  config.address = top.has("address") ? read_address(top) : find_address(top, config.etcd);
+  config.lasting_name = lasting_name_of(top, config.node);
   config.machine = top.text("machine").value_or(boost::asio::ip::host_name());
   if (config.machine.size() > 200) top.complain("machine", "is longer than 200 bytes");
   config.always_tls = top.choice("transport", {"auto", "tls"}) == "tls";
@@ -308,6 +410,13 @@ Config read_config(Section top) {
   config.cgroup = ties::normal_path(top.text("cgroup").value_or(""));
   if (top.has("cgroup") && !config.cgroup.is_absolute()) top.complain("cgroup", "must be an absolute path");
   config.client_timeout = 1s * top.integer("client_timeout", 10, 300).value_or(config.client_timeout / 1s);
+  if (const std::optional<std::string> text = top.text("keep_jobs")) {
+    const std::optional<std::chrono::seconds> span = parse_span(*text);
+    if (!span || *span < 1s || *span > 366 * 24h)
+      top.complain("keep_jobs", R"(must be a time from "1s" to "366d", such as "14d" or "36h")");
+    else
+      config.keep_jobs = *span;
+  }
   const auto lease_ms =
       top.integer("lease_ms", MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms);
   config.lease = 1ms * lease_ms.value_or(config.lease / 1ms);
@@ -316,8 +425,13 @@ Config read_config(Section top) {
                    .groups = read_ids(top, "allow_groups", os::group_named),
                    .squashes_root = top.flag("root_squash").value_or(!config.takes_work),
                    .operator_groups =
-                       read_ids(top, "operator_groups", os::group_named).value_or(std::set<std::uint32_t>())};
+                       read_ids(top, "operator_groups", os::group_named).value_or(std::set<std::uint32_t>()),
+                   .owner = read_owner(top)};
   config.capacity = read_capacity(top);
+  if (const auto seconds = top.integer("leave_after_idle", 1, 366 * 86'400))
+    config.leave_after_idle = 1s * *seconds;
+  if (config.leave_after_idle && !config.capacity.is_transient)
+    top.complain("leave_after_idle", "is only for a node with `transient = true`");
   config.devices = read_devices(top);
   if (!config.devices.empty()) config.capacity.devices = room::count_devices(config.devices);
   config.needs = read_needs(top);
@@ -336,9 +450,9 @@ Config read_config(Section top) {
   config.places = read_places(top, is_on_loopback);
   config.history = read_history(top, config);
   config.mounts = read_mounts(top, config.places);
+  config.shared = read_shared(top);
   config.is_single_machine = !is_on_loopback && !config.places.has_farms_tmp;
   config.heeds_ties = !is_on_loopback || config.places.has_farms_tmp || top.has("local_places");
-  if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
   return config;
 }
 

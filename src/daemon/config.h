@@ -24,7 +24,9 @@ namespace vproc {
 
 struct Config {
   std::filesystem::path file;  // That it was read from.
-  NodeId node{};
+  NodeId node{};  // As read it is no_node for "auto", until one is claimed: see daemon/auto_number.h.
+  NodeId lowest_node{1};
+  std::optional<ViewNumber> claimed_in;  // No setting. As in MembershipOptions.
   net::Address address;
   std::string machine;  // Nodes that give the same name talk by Unix socket.
   // `transport = "tls"`, or `--transport tls`: nodes of one machine talk as separate machines would. Turn it
@@ -44,6 +46,10 @@ struct Config {
   // measured, and no reason for the default is recorded. No journal entry covers it; see docs/running.md.
   bool logs_json = false;
   Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
+  // `leave_after_idle`: a transient node that has had no work for so long leaves, so that its machine can be
+  // given back. It is off because something must start machines again. Set it under an autoscaler. No gain
+  // was measured (journal/changing-farm.md).
+  std::optional<Duration> leave_after_idle;
   // For needs' memory limits, or empty. As read it is the operator's subtree, and once prepared this node's
   // part.
   // With `cgroup`, the kernel enforces those limits; without it a program can exceed its limit for up to a
@@ -55,6 +61,7 @@ struct Config {
   // (journal/licence-connections.md).
   std::vector<HostPort> reconnects;
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
+  Duration keep_jobs = 14 * 24h;   // How long a coordinator keeps an ended job's record.
   Duration lease = MembershipTiming().lease;
   // `takes_work = false`, or `--no-work`: the node only serves clients, so its machine can be switched off
   // under detached jobs. That is off because such a node runs nothing. Turn it on for an artist's
@@ -73,13 +80,15 @@ struct Config {
   UserLimits user_limits;
   ties::Places places;
   mounts::Declarations mounts;
-  std::string history;  // Its folder. Empty on a farm that has no shared one.
+  FolderSettings shared;  // From the plan. They become the farm's, while that has no others.
+  std::string history;    // Its folder. Empty on a farm that has no shared one.
   // No settings: the daemon finds them. See spawner/farm_tmp.h and agent::StartAgent.
   std::shared_ptr<const spawner::FarmTmp> farm_tmp;
   std::string name_of_cluster;
   std::array<std::uint8_t, 32> history_key{};
-  bool is_drained = false;  // By an operator. It lasts if the daemon starts itself again.
-  std::string remark;       // For `vp nodes`.
+  bool is_drained = false;  // By an operator or its owner. It lasts if the daemon starts itself again.
+  bool is_drained_by_owner = false;  // Alone, as the daemon started.
+  std::string why_no_farm_tmp;
   // Whether other nodes may have other local places. Without ties, nine small cases on four machines gave
   // wrong results. They are off only on a loopback address, where all nodes share one machine, since they
   // cost about 80 µs for each open that may create a file. Setting `local_places` turns them on there too, as
@@ -87,6 +96,12 @@ struct Config {
   bool heeds_ties = false;
   bool is_single_machine = false;  // By its setting, and at an address where others can join.
   EtcdOptions etcd;
+
+  // Names what a daemon leaves on its machine for the next: its fence and its kept frames. It is the node's
+  // number, unless that is "auto" and so may change.
+  std::string lasting_name;
+
+  std::filesystem::path keepers_doors() const { return folder / ("keepers-" + lasting_name); }
 };
 
 // An error begins with the file's name and the line. Relative paths start from the file's folder.

@@ -17,7 +17,6 @@
 #include "daemon/turn_record.h"
 #include "link/gateways.h"
 #include "membership/host_names.h"
-#include "membership/one_scratch.h"
 #include "os/coverage.h"
 #include "os/machine.h"
 #include "room/matcher.h"
@@ -36,7 +35,9 @@ constexpr Duration longest_accounting = 4s;
 // Nodes that were frozen together get their leases back within this. The first takes no client from the
 // others meanwhile, since a client that changes its node must wait for the store.
 constexpr Duration time_to_thaw = 300ms;
-constexpr Duration time_to_leave = 60s;  // After the drain, with slack.
+constexpr Duration time_to_leave = 60s;       // After the drain, with slack.
+constexpr Duration time_to_see_folders = 2s;  // Until then, a node that has joined may make clients wait.
+constexpr Duration pause_for_folders = 50ms;
 constexpr Duration passport_period = 1h;
 constexpr Duration passport_delay = 100ms;  // After a view that puts them out of date. More may follow.
 
@@ -53,16 +54,7 @@ void provide_farm_tmp(Config& config) {
   if (made && !config.places.scratch.empty())
     spawner::keep_farm_tmp(config.farm_tmp, config.places.scratch,
                            [](const std::string& line) { spdlog::warn("{}", line); });
-  if (config.places.scratch.empty())
-    config.remark =
-        "it has no `scratch`, so jobs' /tmp is empty and read-only, and it takes no work beside machines "
-        "that have one";
-  if (!made) config.remark = "it takes no work, since it cannot give jobs the farm's /tmp: " + made.error();
-  if (!config.takes_work) config.remark.clear();
-  if (!config.remark.empty()) spdlog::warn("{}", config.remark);
-  config.capacity.awaits_scratch = config.takes_work && !made;
-  config.takes_work &= made.has_value();
-  if (config.takes_work) config.capacity.scratch = config.farm_tmp->scratch;
+  if (!made) config.why_no_farm_tmp = made.error();
 }
 
 }  // namespace
@@ -92,9 +84,11 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
 
   config.name_of_cluster = credentials->name_of_cluster();
   config.history_key = credentials->lasting_name("the history's seal");
+  Fencing::await_former_life(config);
   if (config.places.has_farms_tmp) provide_farm_tmp(config);
   config.capacity.host = os::host_identity();
   config.folder_of_need = provide_need(config.folder);
+  std::ranges::move(own_programs(config.folder_of_need), std::back_inserter(config.places.uncompared));
   std::unique_ptr<Daemon> daemon(
       new Daemon(std::move(config), {*credentials, std::move(*listeners), *faults, std::move(*lifeline)}));
   return daemon->join(replace_coordinators, std::move(udp), *faults).map([&] { return std::move(daemon); });
@@ -113,12 +107,14 @@ Daemon::Daemon(Config config, Resources resources)
       stop_timer_(timers_, [this] { continue_stopping(); }) {
   timers_.set_now(net::now());
   if (config_.places.has_farms_tmp && !config_.farm_tmp)
-    scratch_is_back_ = spawner::await_farm_tmp(config_.places.scratch, config_.mounts);
-  if (config_.places.has_farms_tmp) scratch_timer_.set(1s);
+    scratch_is_back_ = spawner::await_farm_tmp(config_.places.scratch, config_.mounts,
+                                               folders_.listener_for_failed_mounts());
   if (config_.always_tls) return;
   auto mailboxes = net::Mailboxes::open(loop_, config_.node, credentials_);
   if (mailboxes) mailboxes_ = std::move(*mailboxes);
-  if (mailboxes_) pacer_.emplace(mailboxes_->turnstile(), os::usable_cores(), random_seed());
+  if (mailboxes_)
+    pacer_.emplace(mailboxes_->turnstile(), config_.node, os::usable_cores(), random_seed(),
+                   std::bind_front(&net::Mailboxes::ring, mailboxes_.get()));
   if (!mailboxes) spdlog::warn("using sockets within this machine: {}", mailboxes.error());
 }
 
@@ -149,8 +145,15 @@ net::Outcome<> Daemon::join(bool replace_coordinators, net::Fd udp, std::shared_
                                   .capacity = config_.capacity,
                                   .is_beside_store = is_beside_store,
                                   .protocol = net::wire_version,
-                                  .draining = config_.is_drained};
+                                  .draining = config_.is_drained,
+                                  .folders = folders_.proof(),
+                                  .claimed_in = config_.claimed_in};
   const net::Directory directory(config_.folder);
+  // A former daemon at this address may have crashed under another number.
+  for (const NodeId other : config_.claimed_in ? directory.nodes() : std::vector<NodeId>()) {
+    if (const auto entry = directory.find(other); entry && entry->address == address)
+      directory.withdraw(other);
+  }
   if (const auto announced = directory.announce(config_.node, address); !announced)
     return net::failure(announced.error() + " (set 'folder' to one that this user can write)");
   // Last, since the node then begins to join.
@@ -204,10 +207,19 @@ MembershipThread::Hooks Daemon::membership_hooks() {
   MembershipThread::Hooks hooks;
   hooks.admitted = std::bind_front(&Daemon::begin_life, this);
   hooks.view_changed = std::bind_front(&Daemon::follow, this);
-  hooks.expelled = std::bind_front(&Daemon::end_life, this);
+  hooks.expelled = [this] {
+    fencing_.on_verdict();
+    end_life();
+  };
+  hooks.displaced = [this] {
+    if (phase_ != Phase::serving) return;
+    spdlog::info("starting again, since this node's number has been forgotten or given to another");
+    wants_restart_ = true;
+    stop();
+  };
   hooks.lease_extended = [this](bool had_lapsed) {
     if (had_lapsed) thawed_at_ = timers_.now();
-    if (services_) services_->extend_lease(membership_->lease_end());
+    fencing_.extend_lease(membership_->lease_end());
   };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
     if (services_) services_->node().roster().set_suspects(suspects);
@@ -283,7 +295,7 @@ void Daemon::receive(std::string_view packet) {
 void Daemon::take_news() {
   timers_.set_now(net::now());
   membership_->take_news();
-  membership_->set_silent(turn_watch_.must_be_silent(timers_.now()));
+  membership_->set_silent(turn_watch_.must_be_silent(timers_.now()) || fencing_.is_stuck());
   membership_->set_in_demand(services_ && services_->node().room().matcher().size() != 0);
 }
 
@@ -300,7 +312,7 @@ void Daemon::step() {
     services_->node().turn(began);
     const Instant ended = net::now();
     turn_watch_.end_turn(ended);
-    if (pacer_) pacer_->end_turn();
+    if (pacer_) pacer_->end_turn(ended);
     record_turn(services_->node().post().recorder(), began, ended);
     take_news();  // Or a client that has waited for a long turn would find no lease.
   }
@@ -310,11 +322,14 @@ void Daemon::step() {
 
 // Everybody waits for a coordinator, so that waits for nobody.
 bool Daemon::may_take_turn() {
+  return !pacer_ || is_coordinator_ ||
+         pacer_->begin_turn(net::now(), nodes_of_machine(), services_->sessions().count() != 0);
+}
+
+// 0 until this node has a view.
+std::size_t Daemon::nodes_of_machine() const {
   const Roster& roster = services_->node().roster();
-  if (!pacer_ || !roster.is_up(config_.node) ||
-      std::ranges::count(roster.view().coordinators, config_.node) != 0)
-    return true;
-  return pacer_->begin_turn(net::now(), roster.machines().nodes_beside(config_.node).size());
+  return roster.is_up(config_.node) ? roster.machines().nodes_beside(config_.node).size() : 0;
 }
 
 void Daemon::wait() {
@@ -353,7 +368,9 @@ bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
 
 Load Daemon::heartbeat() {
   if (SpareBuffers::for_new_here != nullptr) SpareBuffers::for_new_here->sweep();
+  if (!folders_timer_.is_set()) folders_timer_.set(0s);
   if (!services_) return {};
+  if (config_.leave_after_idle) idle_timer_.set(0s);
   const Kernel& kernel = services_->node().kernel();
   if (trimmer_.observe(kernel.resident_count(), Trimmer::pages_touched(), kernel.has_work()))
     services_->node().shrink_to_fit(Trimmer::trim);
@@ -378,8 +395,12 @@ void Daemon::begin_life(Incarnation self) {
   };
   driver.closing.set_draining = [this](bool draining) {
     config_.is_drained = draining;
+    if (!draining) is_retiring_ = false;
+    if (!draining) worked_at_ = timers_.now();
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
+  driver.closing.permit = std::bind_front(&DrainRights::permit, &drain_rights_);
+  driver.closing.note_order = std::bind_front(&DrainRights::note_order, &drain_rights_);
   driver.share_memory = !config_.always_tls;
   driver.closing.set_drain_reason = std::bind_front(&MembershipThread::set_drain_reason, membership_.get());
   driver.lossy = [this] { return membership_->lossy(); };
@@ -391,11 +412,14 @@ void Daemon::begin_life(Incarnation self) {
   driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
   driver.links.catch_up = std::bind_front(&MembershipThread::catch_up, membership_.get());
   services_ = std::make_unique<Services>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
-                                         config_, watcher_.lifeline());
+                                         config_, folders_, watcher_.lifeline());
+  admitted_at_ = worked_at_ = timers_.now();
   services_->farm().show_credentials([this] { return credentials_.checksum(); });
+  services_->node().roster().on_change(
+      [this](const ViewChange&) { membership_->note_nodes_of_machine(nodes_of_machine()); });
   services_->node().roster().on_change([this](const ViewChange&) {
-    membership_->note_nodes_of_machine(
-        services_->node().roster().machines().nodes_beside(config_.node).size());
+    folders_.follow(services_->node().roster().view());
+    folders_timer_.set(0s);
   });
   services_->node().barrier().on_settled([this] {
     const View& view = services_->node().roster().view();
@@ -405,7 +429,7 @@ void Daemon::begin_life(Incarnation self) {
   });
   add_listener(services_->node().kernel().hooks().ready, [this, self] { membership_->note_ready(self); });
   turn_watch_.watch(services_->node(), net::now);
-  services_->extend_lease(membership_->lease_end());
+  fencing_.begin_life(*services_, membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {
     services_->node().receive(packet);
@@ -415,6 +439,7 @@ void Daemon::begin_life(Incarnation self) {
 
 void Daemon::follow(ViewNews news) {
   if (!services_) return;  // We are about to leave.
+  const bool is_first_view = members_.empty();
   NodeSet gone;
   for (const NodeId node : nodes_in(news.gone)) gone[number_of(node)] = members_.erase(node) != 0;
   bool has_newcomers = false;
@@ -422,6 +447,11 @@ void Daemon::follow(ViewNews news) {
     const ViewNumber before = std::exchange(members_[member.node], member.since);
     has_newcomers |= before != member.since;
     gone[number_of(member.node)] = before != member.since && before != 0;
+  }
+  is_coordinator_ = std::ranges::count(news.view.coordinators, config_.node) != 0;
+  if (pacer_) {
+    if (!is_first_view) pacer_->note_view(net::now(), news.gone.count() + news.view.members.size());
+    favour_.set(is_coordinator_ && pacer_->favours_coordinators(nodes_of_machine()));
   }
   if (gone.any()) peers_.disconnect_if([&](NodeId node) { return gone.test(number_of(node)); });
   const std::string revoked_before = std::exchange(revocations_, revocations_in(news.view));
@@ -431,6 +461,7 @@ void Daemon::follow(ViewNews news) {
 
 void Daemon::end_life() {
   services_.reset();
+  favour_.set(false);
   members_.clear();
   peers_.disconnect_if([](NodeId) { return true; });
 }
@@ -442,7 +473,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   };
   if (phase_ != Phase::serving) return refuse("is stopping");
   if (membership_->is_cut_off()) return refuse("has no data path to the other nodes; see its log");
-  if (!services_ || !services_->is_ready()) return refuse("has not joined the cluster yet");
+  if (!services_ || !services_->is_ready() || is_about_to_work())
+    return refuse("has not joined the cluster yet");
   if (!has_lease() || net::now() < thawed_at_ + time_to_thaw)
     return refuse("is out of touch with the cluster");
   // Whoever asks for a ticket after a reload must not get one of the old secret.
@@ -477,16 +509,17 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   }
 
   const std::size_t serving = std::ranges::count_if(view.members, &Member::is_open);
-  const std::size_t workers = std::ranges::count_if(view.members, &Member::takes_work);
+  const std::size_t workers = std::ranges::count_if(view.members, &Member::is_meant_to_work);
   net::Welcome welcome{config_.node, {serving, view.coordinators.size(), workers}};
   if (timers_.now() >= looks_count_until_) {
     looks_at_callers_.clear();
     looks_count_until_ = timers_.now() + 1s;
   }
   // This is decided now even if no passport is needed yet, since the caller's PID may later be another's.
-  const bool may_have_passport =
-      client.is_local() && client.could_read_passport &&
-      !may_be_in_job(connection->channel().fd(), looks_at_callers_[client.identity.uid]);
+  const InJob in_job =
+      client.is_local() ? find_if_in_job(connection->channel().fd(), looks_at_callers_[client.identity.uid])
+                        : InJob::no;
+  const bool may_have_passport = client.is_local() && client.could_read_passport && in_job == InJob::no;
   if (may_have_passport && (client.wants_passport || has_other_machines())) {
     welcome.passport = passport_for(identity);
     passport_timer_.set_within(passport_period);
@@ -495,6 +528,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   connection->send(encode(net::Reception(std::move(welcome))));
   Session& session =
       open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions));
+  session.in_job = in_job;
+  if (client.ticket) session.ticket_stamp = client.ticket->stamp;
   session.may_have_passport = may_have_passport;
   session.has_passport = has_passport;
   if (!client.ticket && !may_have_passport)
@@ -560,37 +595,44 @@ void Daemon::await_signal() {
   });
 }
 
-// Empty if there is none.
-std::string_view Daemon::change_of_scratch() {
-  if (scratch_is_back_.valid() && scratch_is_back_.wait_for(0s) == std::future_status::ready)
-    return "the farm's /tmp can now be mounted";
-  if (config_.farm_tmp && mounts_over_scratch_.take() && config_.farm_tmp->is_covered())
-    return "`scratch` has been mounted after this daemon's start";
-  if (!services_ || config_.capacity.scratch.folders == Scratch::untold) return {};
-  const Roster& roster = services_->node().roster();
-  const Member* self = roster.find(config_.node);
-  if (self == nullptr) return {};
-  if (!self->takes_work && *config_.farm_tmp->is_outdated)
-    return "the other nodes have taken up the new /tmp";
-  if (std::exchange(scratch_reviewed_in_, roster.view().number) == roster.view().number) return {};
-  std::vector<Member> absent;  // They turn out no node that has work.
-  for (const NodeRow& row : self->takes_work ? std::vector<NodeRow>() : membership_->table()) {
-    if (row.state == NodeState::down || row.since == 0)
-      absent.push_back(
-          {.node = row.node, .takes_work = row.takes_work, .machine = row.machine, .capacity = row.capacity});
-  }
-  if (scratch_allows_work(*self, roster.view().members, absent) == self->takes_work) return {};
-  return self->takes_work ? "more machines have another `scratch`" : "its `scratch` is now the farm's";
+bool Daemon::is_about_to_work() const {
+  if (!config_.takes_work || timers_.now() >= admitted_at_ + time_to_see_folders) return false;
+  const bool works = services_->node().roster().find(config_.node)->takes_work;
+  return folders_.is_looking() || works != (folders_.proof() != FolderProof::none);
 }
 
-// A node's /tmp, and whether it takes work, are fixed when it joins.
-void Daemon::review_scratch() {
-  if (phase_ != Phase::serving) return;
-  const std::string_view change = change_of_scratch();
-  if (change.empty()) return scratch_timer_.set(1s);
-  spdlog::info("starting again, since {}", change);
+void Daemon::review_folders() {
+  folders_.review();
+  if (folders_.is_looking()) folders_timer_.set(pause_for_folders);
+  if (std::exchange(told_proof_, folders_.proof()) != folders_.proof())
+    membership_->prove_folders(told_proof_);
+  if (std::exchange(logged_remark_, folders_.remark()) != folders_.remark())
+    spdlog::warn("{}", logged_remark_.empty() ? "it has the farm's shared folders now" : logged_remark_);
+  if (services_) services_->follow_folders();
+
+  // Agents copy the farm's /tmp from a namespace that the spawner is given as it starts.
+  const bool can_mount_tmp =
+      scratch_is_back_.valid() && scratch_is_back_.wait_for(0s) == std::future_status::ready;
+  if (phase_ != Phase::serving || (!can_mount_tmp && !folders_.has_outdated_tmp())) return;
+  spdlog::info("starting again, since the farm's /tmp can now be mounted");
   wants_restart_ = true;
   stop();
+}
+
+// A need may be granted here just as the drain begins. So that has no deadline, and the stop follows it.
+void Daemon::leave_if_idle() {
+  if (!services_ || phase_ != Phase::serving) return;
+  Node& node = services_->node();
+  const std::uint64_t arrivals = services_->farm().events().arrivals();
+  const bool has_work = node.kernel().resident_count() != 0 || !node.room().holds().all().empty();
+  if (std::exchange(arrivals_, arrivals) != arrivals || has_work || !services_->is_ready())
+    worked_at_ = timers_.now();
+  if (!is_retiring_ && timers_.now() - worked_at_ >= *config_.leave_after_idle) {
+    spdlog::info("leaving, since it has had no work for {} s", *config_.leave_after_idle / 1s);
+    is_retiring_ = true;
+    membership_->set_draining(true);
+  }
+  if (is_retiring_ && !has_work && services_->is_dispensable()) stop();
 }
 
 void Daemon::stop() {
@@ -605,6 +647,7 @@ void Daemon::stop() {
       Node& node = services_->node();
       node.submit([this, &node] {
         node.balance().deadline().set_for_stop(std::max(drain_ends_ - net::now(), Duration()));
+        if (!config_.capacity.is_transient) services_->keepers().set_all_aside();
       });
     }
   }
@@ -629,18 +672,19 @@ void Daemon::continue_stopping() {
       services_->owes_accounts())
     return stop_timer_.set(50ms);
   phase_ = Phase::killing;
-  drain_ends_ = timers_.now() + longest_killing;
+  drain_ends_ = timers_.now() + longest_killing + fencing_.time_to_flush();
   leave_when_programs_have_ended();
 }
 
 // Our leave is a verdict with no wait, so no program may run after it. One whose exit hangs has had SIGKILL.
 void Daemon::leave_when_programs_have_ended() {
   end_life();
+  fencing_.on_stop();
   if (os::Lifeline::has_holder(watcher_.lifeline()) && timers_.now() < drain_ends_)
     return stop_timer_.set(5ms);
   phase_ = Phase::leaving;
   stop_timer_.set(2s);  // With nobody to take our leave, we are found dead like any other.
-  membership_->leave([this] { phase_ = Phase::stopped; });
+  membership_->leave([this] { phase_ = Phase::stopped; }, wants_restart_);
 }
 
 // Anyone on the network can cause these, and must not be able to fill the disk.

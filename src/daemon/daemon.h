@@ -9,7 +9,10 @@
 
 #include <spdlog/spdlog.h>
 #include "daemon/config.h"
+#include "daemon/drain_rights.h"
 #include "daemon/fault_injector.h"
+#include "daemon/fencing.h"
+#include "daemon/folder_watch.h"
 #include "daemon/membership_thread.h"
 #include "daemon/reloader.h"
 #include "daemon/trimmer.h"
@@ -20,7 +23,7 @@
 #include "net/mailboxes.h"
 #include "net/peers.h"
 #include "obituary/watcher_link.h"
-#include "os/mountinfo.h"
+#include "os/favour.h"
 
 namespace vproc {
 
@@ -34,9 +37,10 @@ class Daemon {
 
   // Returns after SIGTERM or SIGINT, once the node has left the cluster.
   void run();
-  // It has left by itself, since it could now give jobs the farm's /tmp.
+  // It has left by itself, since it could now give jobs the farm's /tmp, or must claim another number.
   bool wants_restart() const { return wants_restart_; }
   bool is_drained() const { return config_.is_drained; }
+  bool is_drained_by_owner() const { return is_drained() && !drain_rights_.is_closed_by_operator(); }
 
  private:
   struct Resources;
@@ -55,6 +59,7 @@ class Daemon {
   void step();
   void take_news();
   bool may_take_turn();
+  std::size_t nodes_of_machine() const;
   void wait();
   bool has_lease() const;
 
@@ -68,14 +73,16 @@ class Daemon {
   void renew_passports();
   void reload(net::Outcome<Reloaded> reloaded);
   void await_signal();
-  std::string_view change_of_scratch();
-  void review_scratch();
+  bool is_about_to_work() const;  // Or about to cease.
+  void review_folders();
+  void leave_if_idle();
   void stop();
   void continue_stopping();
   void leave_when_programs_have_ended();
   void warn_rarely(std::string_view what, std::string_view why);
 
   Config config_;
+  FolderWatch folders_{config_};
   net::Credentials credentials_;
   boost::asio::io_context loop_{1};
   boost::asio::steady_timer alarm_{loop_};
@@ -89,11 +96,16 @@ class Daemon {
   net::Peers peers_;
   std::unique_ptr<net::Mailboxes> mailboxes_;  // Null if every packet goes by socket.
   std::optional<TurnPacer> pacer_;             // With the mailboxes.
+  bool is_coordinator_ = false;  // In the latest view, which the node may not have taken in yet.
+  os::Favour favour_;
   net::Gate gate_;
   obituary::WatcherLink watcher_;
+  Fencing fencing_{loop_, config_, watcher_.lifeline()};
   Reloader reloader_;
   std::unique_ptr<KeyedStore> store_;  // The services'. Membership has its own.
   std::unique_ptr<MembershipThread> membership_;
+  DrainRights drain_rights_{config_.access, [this] { return membership_->drain_reason(); },
+                            config_.is_drained && !config_.is_drained_by_owner};
 
   std::unique_ptr<Services> services_;  // Null between incarnations.
   PacketQueue early_packets_;           // From peers that learn of our admission before we do.
@@ -110,11 +122,16 @@ class Daemon {
   std::optional<Instant> accounts_end_;
   Timer stop_timer_;
   std::future<void> scratch_is_back_;
-  Timer scratch_timer_{timers_, [this] { review_scratch(); }};
-  os::MountChanges mounts_over_scratch_;
-  ViewNumber scratch_reviewed_in_ = 0;
+  Timer folders_timer_{timers_, [this] { review_folders(); }};
+  FolderProof told_proof_ = folders_.proof();
+  std::string logged_remark_;
+  Instant admitted_at_{};
   bool wants_restart_ = false;
-  std::map<Uid, std::size_t> looks_at_callers_;  // In this second: see may_be_in_job.
+  Timer idle_timer_{timers_, [this] { leave_if_idle(); }};
+  Instant worked_at_{};
+  std::uint64_t arrivals_ = 0;  // By then.
+  bool is_retiring_ = false;    // It has been idle for long enough, and drains with no deadline.
+  std::map<Uid, std::size_t> looks_at_callers_;  // In this second: see find_if_in_job.
   Instant looks_count_until_{};
 };
 

@@ -29,12 +29,32 @@ struct StreamDuty {
     const bool has_changed =
         (std::exchange(had_residents, has_residents) || homes != before) && !has_residents;
     if (now - std::exchange(asked, now) > longest_gap || has_changed) changed = now;
-    if (homes.empty() || now - changed > stream_patience) return {.stuck = homes};
+    const bool are_stuck = homes.empty() || now - changed > stream_patience;
+    const balance::Deadline& deadline = node.balance().deadline();
+    if (are_stuck && !deadline.is_set()) return {.stuck = homes};
+    // They serve until the node stops, and are then lost as in its failure.
+    if (homes.empty() || (are_stuck && deadline.is_at_hand())) return {};
     return {.waiting_for = fmt::format("{} streams to move", homes.size())};
   }
 };
 
 }  // namespace
+
+void keep_disks_through_drains(Node& node, Ledger& ledger, ties::Homeward& homeward) {
+  const auto writers = std::make_shared<std::set<JobId>>();
+  homeward.on_written = [&ledger, writers](JobId job) {
+    if (writers->insert(job).second)
+      ledger.await_end(job, [writers, job](const Result<JobRecord>&) { writers->erase(job); });
+  };
+  node.balance().drain().add_duty([&node, writers] {
+    DrainProgress progress;
+    if (node.balance().deadline().is_set()) return progress;
+    for (const JobId job : *writers)
+      progress.stuck.push_back(
+          fmt::format("job {}, which has written in this machine's `local_places`", job.number));
+    return progress;
+  });
+}
 
 void add_drain_duties(Node& node, Streams& streams, const Ledger& ledger, const JobService& jobs) {
   balance::Drain& drain = node.balance().drain();

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "daemon/folder_watch.h"
 #include "daemon/revocations.h"
+#include "link/fleet_settings.h"
 
 namespace vproc {
 namespace {
@@ -32,10 +34,18 @@ bool would_fit(Counts totals, const std::string& label, std::uint32_t wanted) {
   return size <= room_for_counts;
 }
 
-const char* why_drain_failed(Error error, bool draining) {
+std::string why_drain_failed(Error error, bool draining) {
+  if (error == Error::not_permitted)
+    return fmt::format("{}. So may the node's `owner`, who cannot undo an operator's drain", operators_only);
   if (error == Error::no_such_node) return "it is not up; see 'vp nodes'";
   if (error != Error::refused) return "it does not answer, or has restarted";
   return draining ? "a later 'vp undrain' has opened it again" : "a later 'vp drain' has closed it again";
+}
+
+std::string why_edit_failed(Error error) {
+  if (error == Error::refused) return "it is not down; stop its daemon first";
+  if (error == Error::limit_reached) return fmt::format("a node may have {} tags", Capacity::most_tags);
+  return "it has been forgotten";
 }
 
 }  // namespace
@@ -87,7 +97,8 @@ void FarmService::follow_settings() {
 bool FarmService::are_settings_everywhere() { return settings_muster_.is_over(node_.barrier().musters()); }
 
 void FarmService::drain(const Session& session, DrainNode request, const ClientCall<DrainNode>& call) {
-  if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
+  // Only the node itself knows its owner.
+  const auto user = session.is_operator() ? std::nullopt : std::optional(session.caller().uid);
   const Duration deadline = request.wish.deadline.value_or(0s);
   if (request.wish.reason.size() > balance::DrainWish::longest_reason || deadline < 0s ||
       deadline > balance::DrainWish::longest_deadline)
@@ -97,7 +108,8 @@ void FarmService::drain(const Session& session, DrainNode request, const ClientC
       [call, draining = request.wish.draining](Result<balance::DrainAnswer> progress) {
         if (progress) return call.reply(*progress);
         call.fail(progress.error(), why_drain_failed(progress.error(), draining));
-      });
+      },
+      user);
 }
 
 void FarmService::adjust(const Session& session, AdjustBalance request,
@@ -176,6 +188,66 @@ void FarmService::share(const Session& session, const AdjustShare& request,
   }
   const std::string key = std::string(room::share_prefix) + request.account;
   call.reply({shares, set(key, value, request.view), view_number()});
+}
+
+void FarmService::answer_for(const FolderWatch& folders) {
+  sessions_.on<client::DeclareFolder>([this, &folders](Session& session, auto request, auto call) {
+    const FolderSettings present = folder_settings_in(node_.roster().view().settings);
+    if (!request.key.empty()) {
+      if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
+      if (const auto objection = likeness::objection_to_folder_setting(request.key, request.value))
+        return call.fail(Error::invalid, fmt::format("{:.300} {}", request.key, *objection));
+      if (!present.contains(request.key) && present.size() >= likeness::SharedFolder::most)
+        return call.fail(Error::refused,
+                         fmt::format("a farm may declare {} folders, and an automounter's counts as one",
+                                     likeness::SharedFolder::most));
+    }
+    const bool is_set =
+        request.key.empty() || set(std::string(folder_prefix) + request.key, request.value, request.view);
+    const Member& self = *node_.roster().find(node_.roster().here());
+    const bool is_worker = self.is_meant_to_work();
+    const bool works = self.takes_work && folders.proof() != FolderProof::none;
+    call.reply({present, is_set, view_number(), session.is_operator(), !session.is_remote() && is_worker,
+                folders.own_tmp(), folders.remark(), folders.undeclared(),
+                !works && folders.may_soon_work()});
+  });
+}
+
+void FarmService::edit_records_by(EditRecord edit_record) {
+  edit_record_ = std::move(edit_record);
+  sessions_.on<client::EditNode>(
+      [this](Session& session, auto request, auto call) { edit(session, request, call); });
+  sessions_.on<client::ExpectTag>(
+      [this](Session& session, auto request, auto call) { expect(session, request, call); });
+}
+
+// Each edit changes a setting too, so the muster for those covers it.
+void FarmService::edit(const Session& session, const client::EditNode& request,
+                       const ClientCall<client::EditNode>& call) {
+  if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
+  if (request.forgets != request.tags.empty() || request.tags.size() > Capacity::most_tags)
+    return call.fail(Error::invalid, fmt::format("give from 1 to {} tags at once", Capacity::most_tags));
+  for (const auto& [tag, is_wanted] : request.tags) {
+    if (const auto label = room::parse_label(tag); !label) return call.fail(Error::invalid, label.error());
+  }
+  if (!request.view) return call.reply({.view = view_number()});
+  const Result<ViewNumber> made_by = edit_record_(
+      {request.node, request.forgets, request.tags, std::min(*request.view, view_number())}, request.machine);
+  if (!made_by) return call.fail(made_by.error(), why_edit_failed(made_by.error()));
+  call.reply({*made_by != 0 && *made_by <= view_number() && are_settings_everywhere(), view_number()});
+}
+
+void FarmService::expect(const Session& session, const client::ExpectTag& request,
+                         const ClientCall<client::ExpectTag>& call) {
+  const std::set<std::string> expected = expected_tags_in(node_.roster().view());
+  if (request.tag.empty()) return call.reply({expected, true, view_number()});
+  if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
+  if (const auto label = room::parse_label(request.tag); !label)
+    return call.fail(Error::invalid, label.error());
+  if (request.is_expected && !expected.contains(request.tag) && expected.size() >= most_expected_tags)
+    return call.fail(Error::refused, fmt::format("a farm may expect {} tags", most_expected_tags));
+  const std::string key = std::string(expected_prefix) + request.tag;
+  call.reply({expected, set(key, request.is_expected ? "yes" : "", request.view), view_number()});
 }
 
 void FarmService::revoke(const Session& session, RevokeTickets request,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/farm_requests.h"
+#include "client/fleet_requests.h"
 #include "daemon/sessions.h"
 #include "link/polled_muster.h"
 #include "observe/events.h"
@@ -11,6 +12,8 @@
 
 namespace vproc {
 
+class FolderWatch;
+
 class FarmService {
  public:
   // As Membership::set_setting.
@@ -18,6 +21,11 @@ class FarmService {
 
   // Only operators may change the farm.
   FarmService(Sessions& sessions, SetSetting set_setting);
+
+  void answer_for(const FolderWatch& folders);  // Serves `vp cluster mark`.
+  // Serves `vp forget` and `vp tag`, by Membership::edit_record.
+  using EditRecord = std::function<Result<ViewNumber>(const RecordEdit&, const std::string& machine)>;
+  void edit_records_by(EditRecord edit_record);
 
   // A census gives this for each node, so that the operator can tell who has reloaded.
   void show_credentials(std::function<std::uint64_t()> checksum) {
@@ -40,6 +48,10 @@ class FarmService {
              const ClientCall<client::AdjustShare>& call);
   void revoke(const Session& session, client::RevokeTickets request,
               const ClientCall<client::RevokeTickets>& call);
+  void edit(const Session& session, const client::EditNode& request,
+            const ClientCall<client::EditNode>& call);
+  void expect(const Session& session, const client::ExpectTag& request,
+              const ClientCall<client::ExpectTag>& call);
   void follow_settings();
   bool are_settings_everywhere();
   ViewNumber view_number() const { return node_.roster().view().number; }
@@ -52,6 +64,7 @@ class FarmService {
   Sessions& sessions_;
   Node& node_;
   SetSetting set_setting_;
+  EditRecord edit_record_;
   std::map<std::string, Turn> turns_;  // By the key that is being set.
   ViewNumber last_view_ = 0;
   std::map<std::string, std::string> settings_;  // In that view.

@@ -14,7 +14,9 @@ class HistoryService {
  public:
   HistoryService(Node& node, Sessions& sessions, Ledger& ledger, progress::Collector& collector);
 
-  void write_in(history::Book& book, Scratch within = {}) { scribe_.write_in(book, within); }
+  void write_in(history::Book& book, std::function<bool()> is_at_hand = {}) {
+    scribe_.write_in(book, std::move(is_at_hand));
+  }
   bool owes_writing() const { return dossiers_.owes_writing(); }
   std::size_t size() const { return witness_.size() + informant_.size() + dossiers_.size(); }
 

@@ -15,16 +15,26 @@ struct JobPlan {
   std::uint32_t first_retries = 0;  // Of the first attempt. Each `vp resume` has as many again.
   room::JobSettings settings;  // To begin with. A later attempt has those with which the one before it ended.
   bool awaits_directory = false;  // Nobody has asked for this attempt, and a file server may be starting too.
-  ModelsPrograms programs;        // As Job::earlier_programs.
-  std::set<std::string> mounts;   // That every machine had as the first attempt began.
-  std::set<std::string> homes_mounts;  // That `home` had then, if it takes work.
-  bool was_operator = false;           // Its user, as this attempt or an earlier one began.
-  std::string script_copy;             // Its name in `receipts`, if the script is too long to be stored.
-  bool heeds_first_line = false;       // As in Briefing.
-  bool was_resumed = false;            // This attempt or an earlier one.
-  std::vector<std::int64_t> earlier_ends_ms;  // As in Job.
+  std::vector<NodeId> other_seats;            // Where it then looks for its directory.
+  ModelsPrograms programs;                    // As Job::earlier_programs.
+  bool has_jury = false;                      // As in Job.
+  bool was_operator = false;                  // Its user, as this attempt or an earlier one began.
+  std::string script_copy;                    // Its name in `receipts`. Only a long script is put there.
+  std::string input_copy;                     // The same for its input.
+  bool heeds_first_line = false;              // As in Briefing.
+  std::vector<Redo> redos;                    // As in Job.
+  bool was_resumed = false;                   // This attempt or an earlier one.
+  std::optional<std::string> submitted_on;    // As in Job. A plan that lacks it means `home`.
+  std::vector<JobId> overlapped;              // As in JobRecord.
+  std::optional<std::uint32_t> ticket_stamp;  // As in Job.
+  std::int64_t model_log_since_ns = 0;        // These two are as in Job.
+  ModelLogState model_log = ModelLogState::none;
 };
 
+inline constexpr std::size_t longest_stored_script = 8 << 10, longest_stored_input = 256 << 10;
+
+// For JobRecord::submitted.
+std::string encode_submitted(const JobPlan& plan);
 // For JobRecord::plan.
 std::string encode_stored_plan(JobPlan plan);
 std::optional<JobPlan> decode_stored_plan(std::string_view bytes);

@@ -4,14 +4,15 @@
 
 #include <climits>
 #include <filesystem>
+#include <random>
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "client/limits.h"
 #include "daemon/need_program.h"
+#include "daemon/ticket_jobs.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
-#include "mounts/mount.h"
 #include "room/shares.h"
 #include "shell/run/submitted_script.h"
 
@@ -20,9 +21,7 @@ namespace {
 
 using namespace client;
 
-constexpr Duration patience_with_home = 60s;  // For a daemon to be back, so that a tied job can run again.
-// For a file server to be back. The job may never have used it, and it may have been retired.
-constexpr Duration patience_with_mounts = 120s;
+constexpr Duration patience_with_killed_writes = 3s;
 constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
 constexpr Duration patience_with_gateway = 2s;
@@ -75,10 +74,12 @@ void add_progress(JobRow& row, const progress::Collector::Summaries* summaries) 
   }
   row.activity = summary.activity;
   if (row.waiting_for.empty()) row.waiting_for = summary.hindrance;
-  const std::optional<std::uint32_t> limit = row.record.settings.cores.value;
-  if (row.waiting_for.empty() && limit && summary.activity.queued != 0 && summary.activity.cores_held == 0 &&
-      *limit < std::max(summary.activity.narrowest, 1U))
-    row.waiting_for = fmt::format("room within its limit of {} cores; see 'vp limit'", *limit);
+}
+
+void add_queue_wait(JobRow& row, const std::optional<QueueWaits::Reasons>& reasons) {
+  if (!row.waiting_for.empty() || !row.activity || row.activity->queued == 0) return;
+  if (!reasons) row.waiting_for = "the coordinator that grants room, which is not answering";
+  if (reasons && reasons->contains(row.record.id)) row.waiting_for = reasons->at(row.record.id);
 }
 
 void add_stall(JobRow& row, const Stalls::Table& stalls) {
@@ -107,10 +108,15 @@ std::optional<Failure> objection_to_account(const Caller& caller, bool is_operat
       fmt::format("only members of group {} may use the account '{}'; see 'vp share'", *group, name)};
 }
 
-std::string_view cause_of_rerun(const JobRecord& ended) {
-  if (ended.is_being_resumed()) return "it resumes";
-  return ended.status == Status::node_failure() ? "node failure killed the first process of"
-                                                : "work was lost in";
+std::string describe_rerun(const JobRecord& ended, std::uint32_t attempt) {
+  if (ended.has_not_begun() && !ended.is_being_resumed())
+    return fmt::format("it takes the place of job {}, whose node was lost while that was queued",
+                       ended.id.number);
+  const std::string_view cause = ended.is_being_resumed() ? "it resumes"
+                                 : ended.status == Status::node_failure()
+                                     ? "node failure killed the first process of"
+                                     : "work was lost in";
+  return fmt::format("this is attempt {}: {} job {}", attempt, cause, ended.id.number);
 }
 
 NodeSet nodes_passed_over(const JobRecord& job, const View& view) {
@@ -127,6 +133,19 @@ NodeSet nodes_passed_over(const JobRecord& job, const View& view) {
   return nodes;
 }
 
+// A node on each of some machines that could keep the job's script.
+std::vector<NodeId> seats_for(JobId job, const View& view) {
+  constexpr std::size_t most = 16;
+  std::set<std::string_view> machines;
+  std::vector<NodeId> seats, chosen;
+  for (const Member& member : view.members) {
+    if (member.is_open() && !member.capacity.is_transient && machines.insert(member.machine).second)
+      seats.push_back(member.node);
+  }
+  std::ranges::sample(seats, std::back_inserter(chosen), most, std::mt19937(job.number));
+  return chosen;
+}
+
 std::string why_it_cannot_start(NodeId here, const std::string& reason) {
   return fmt::format("node {} takes no work, and the job cannot leave it: {}", number_of(here),
                      reason.empty() ? "no other node takes work now" : reason);
@@ -136,16 +155,16 @@ constexpr const char* too_long_to_keep =
     "the script and environment are too long to keep for --retry: put the script in a file";
 
 JobPlan plan_first_attempt(const Session& session, StartJob request, const ProgramNeeds& usual_needs) {
-  constexpr std::size_t longest_stored_script = 8 << 10;
   JobPlan plan{session.caller(), std::move(request), "", usual_needs};
   plan.was_operator = session.is_operator();
   const std::optional<std::string>& script = plan.request.launch.script;
-  if (plan.request.has_attempts() && script && script->size() > longest_stored_script)
-    plan.script_copy = shell::name_of_copy(*script);
+  if (plan.request.has_attempts() && script) plan.script_copy = shell::name_of_copy("script", *script);
+  const std::string& input = plan.request.launch.input;
+  if (!input.empty()) plan.input_copy = shell::name_of_copy("input", input);
   return plan;
 }
 
-// A node that is kept from work by its `scratch` does not have the farm's.
+// A node that is kept from work by its mounts may lack the farm's `scratch`.
 Incarnation choose_keeper_of_scratch(Node& node) {
   const Roster& roster = node.roster();
   const Member& self = *roster.find(roster.here());
@@ -158,16 +177,9 @@ Steering::Order first_order(const Session& session, const StartJob& request) {
   return {session.caller().uid, session.is_operator(), {.priority = request.priority}};
 }
 
-bool is_held_by_stop(const JobRecord& job) { return job.is_stopped() || job.client.is_stopped(); }
-
-// To ask for the next attempt. If it is known to have exited, that attempt has been called off.
-bool may_client_return(const JobRecord& ended, const LedgerOptions& options) {
-  const Duration window = is_held_by_stop(ended) ? options.stopped_window : options.silent_window;
-  return !ended.client.is_detached() && options.wall_clock() - *ended.ended < window;
-}
-
 void give_job(Session& session, const JobRecord& job, std::uint64_t client) {
   session.own_job = job.id;
+  session.own_job_may_overlap = job.background ? job.may_overlap : !job.overlapped.empty();
   session.owner_of_own_job = job.uid;
   if (session.job_ticket && (session.has_passport || session.is_remote()))
     session.announce(session.job_ticket(job.id, client));
@@ -201,6 +213,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::judge_start);
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::settle_start);
+  serve(sessions, &JobService::may_overlap);
+  sessions.limit_each_user<MayOverlap>(most_waits_per_user);
   serve(sessions, &JobService::find_latest);
   sessions.limit_each_user<FindLatestAttempt>(most_waits_per_user);
   serve(sessions, &JobService::confirm_control);
@@ -292,13 +306,60 @@ void JobService::judge_start(Session& session, client::JudgeStart request,
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (starts_expected_ != 0) --starts_expected_;
   if (request.follows) return start_next_attempt(session, std::move(request), call);
+  start_after_killed_jobs(node_.timers().now() + patience_with_killed_writes, session, std::move(request),
+                          call);
+}
+
+void JobService::start_after_killed_jobs(Instant until, Session& session, StartJob request,
+                                         const ClientCall<StartJob>& call) {
+  const std::optional<JobId> job =
+      find_killed_job(session.caller().uid, request.command, request.launch.directory);
+  if (!job) return start_first_attempt(session, std::move(request), call);
+  ledger_.get(*job, ledger_patience, [=, this, &session](const Result<JobRecord>& killed) {
+    if (!call.is_open()) return;  // `session` may be gone.
+    if (!killed && is_retryable(killed.error())) return fail_to_find(call, killed.error());
+    if (!killed || !awaits_writes(*killed)) {
+      forget_killed_job(*job);
+      return start_after_killed_jobs(until, session, request, call);
+    }
+    if (node_.timers().now() > until) {
+      return call.fail(
+          Error::refused,
+          fmt::format("job {0} had the same command or directory, and its writes could spoil this one's, "
+                      "since they still wait for a file server: 'vp jobs {0}' names the node",
+                      job->number));
+    }
+    second_looks_.emplace_back([=, this, &session] {
+      if (call.is_open()) start_after_killed_jobs(until, session, request, call);
+    });
+    second_look_timer_.set_within(100ms);
+  });
+}
+
+void JobService::start_first_attempt(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
   if (const auto objection = objection_to_terms(session, request))
     return call.fail(objection->error, objection->message);
   if (request.account == room::default_account) request.account.clear();
   JobPlan plan = plan_first_attempt(session, std::move(request), usual_needs_);
   plan.settings.apply(first_order(session, plan.request).change, 1);
+  plan.ticket_stamp = stamp_for_job_of(session, node_.kernel(), node_.roster());
+  plan.submitted_on = session.is_remote() || !takes_work() ? "" : node_.roster().machine();
   start_planned(session, std::move(plan), is_from_afar, call);
+}
+
+// A client that did not wait for this could harm only its own job.
+void JobService::may_overlap(Session& session, MayOverlap request, const ClientCall<MayOverlap>& call) {
+  ledger_.get(
+      request.job, ledger_patience, [this, call, caller = session.caller()](const Result<JobRecord>& job) {
+        if (!job) return fail_to_find(call, job.error());
+        if (!caller.may_control(job->uid)) return call.fail(Error::not_permitted);
+        if (!job->may_overlap || job->background || job->ended || !job->is_lost_with_retries())
+          return call.fail(Error::refused);
+        if (job->is_stopped()) return call.reply(false);
+        reruns_.sweep_for_overlap(
+            *job, [this, call, lost = *job](bool is_swept) { call.reply(is_swept && !awaits_writes(lost)); });
+      });
 }
 
 // Only the job's last client may ask, and it never asks twice, so the job gets one successor.
@@ -309,10 +370,16 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
         if (!call.is_open()) return;  // `session` may be gone.
         if (!lost) return fail_to_find(call, lost.error());
         if (!session.caller().may_control(lost->uid)) return call.fail(Error::not_permitted);
-        if (lost->background || !lost->ended || !lost->is_lost_with_retries() ||
+        if (lost->background || (!lost->ended && !lost->may_overlap) || !lost->is_lost_with_retries() ||
             ClientToken{lost->client.session} != token)
           return call.fail(Error::refused, "its last attempt has been killed, or was another client's");
         if (lost->is_stopped()) return call.fail(Error::unavailable, "its last attempt has been stopped");
+        if (lost->ended && awaits_writes(*lost)) {
+          second_looks_.emplace_back([=, this, &session] {
+            if (call.is_open()) start_next_attempt(session, request, call);
+          });
+          return second_look_timer_.set_within(200ms);
+        }
         auto plan = plan_next_attempt(*lost);
         if (!plan) return call.fail(Error::refused, plan.error());
         if (session.caller().uid == plan->caller.uid) {
@@ -335,6 +402,7 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
         const bool is_from_afar = (session.is_remote() || request.launch.host != next.launch.host) &&
                                   next.launch.host != host_.name;
         plan->home.clear();
+        plan->overlapped = reruns_.unfinished_attempts(*lost);
         if (const std::optional<JobId> successor =
                 start_planned(session, std::move(*plan), is_from_afar, call)) {
           lost->drop_secrets();
@@ -347,13 +415,14 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
 std::optional<Failure> JobService::objection_to_starting(const Session& session, Uid user) {
   if (const auto ban = session.restrictions.ban ? session.restrictions.ban() : std::nullopt)
     return Failure{Error::refused, *ban};
+  if (auto objection = objection_of_revocation(session, node_.kernel(), node_.roster())) return objection;
   if (ledger_.is_store_full()) return Failure{Error::refused, Ledger::store_is_full};
   const Excess excess = ledger_.excess_of(user);
   if (excess == Excess::written) return Failure{Error::unavailable, std::string(AttachedClients::too_fast)};
   if (excess == Excess::none) return std::nullopt;
   return Failure{Error::refused,
                  "your unfinished jobs have all the room in the cluster's records that one user may; "
-                 "those with --retry take most, since their environment is kept"};
+                 "those with --detach or --retry take most, since their environment is kept"};
 }
 
 // Gives the job, unless the call has failed.
@@ -367,7 +436,8 @@ std::optional<JobId> JobService::start_planned(Session& session, JobPlan plan, b
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
       !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
       !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX ||
-      request.label.size() > JobRecord::max_name || !are_sane(request.logs)) {
+      request.label.size() > JobRecord::max_name || request.launch.input.size() > Launch::longest_input ||
+      !are_sane(request.logs) || request.after.size() > (request.detached ? Prerequisite::most : 0)) {
     return fail(Error::invalid);
   }
   if (clients_.is_attached(session)) return fail(Error::invalid, std::string(one_job));
@@ -408,6 +478,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   if (const auto objection = object_to_paths(request.launch, host_, is_from_afar))
     return failure(Error::refused, *objection);
   const std::vector<std::string> names_in_tmp = take_names_in_tmp(request.launch, host_);
+  if (plan.home.empty()) plan.has_jury = host_.places.has_farms_tmp && (is_from_afar || !takes_work());
   JobRecord job{.uid = caller.uid,
                 .command = request.command,
                 .started = ledger_.options().wall_clock(),
@@ -416,30 +487,53 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                 .retries = request.retries,
                 .account = request.account,
                 .settings = plan.settings,
-                .programs = plan.programs};
-  if (request.has_attempts()) {
+                .programs = plan.programs,
+                .allows_loss = request.allows_loss};
+  job.may_overlap = request.may_overlap && request.has_attempts();
+  job.overlapped = plan.overlapped;
+  if (plan.has_jury) plan.model_log_since_ns = 0;  // A client may run it again through another node.
+  job.model_log = plan.model_log;
+  if (plan.model_log_since_ns == 0 && request.has_attempts() && streams_.are_machines_apart() &&
+      !plan.has_jury)
+    plan.model_log_since_ns = Duration(job.started).count();
+  if (!request.after.empty()) job.after = request.after;
+  const bool has_input = request.detached && !(request.launch.input.empty() && plan.input_copy.empty());
+  if (request.has_attempts() || request.detached) {
     // On a farm with no scratch folder, the job's directory is all that is known to be shared.
     if (plan.receipts.empty())
       plan.receipts = scratch_.choose_for_receipts(streams_.are_machines_apart() ? request.launch.directory
                                                                                  : host_.places.disk());
-    job.attempt = request.attempt;
     job.receipts = JobScratch{plan.receipts, caller.gid, caller.groups};
     JobPlan kept = plan;
-    if (kept.home.empty() && mounts_ != nullptr && streams_.are_machines_apart()) {
-      kept.mounts = mounts_->common();
-      if (takes_work()) kept.homes_mounts = read_own_mounts_();
-    }
+    if (!request.has_attempts())
+      kept.request.launch.script.reset();  // Only `vp resume` can follow, and reads it anew.
     if (kept.home.empty()) kept.home = node_.roster().machine();
+    job.submitted = encode_submitted(kept);
     job.plan = encode_stored_plan(std::move(kept));
-    if (job.plan.size() > JobRecord::max_plan) return failure(Error::refused, too_long_to_keep);
+    if (job.plan.size() <= JobRecord::max_plan) {
+      job.attempt = request.attempt;
+    } else if (request.has_attempts()) {
+      return failure(Error::refused, too_long_to_keep);
+    } else {
+      job.plan.clear();
+    }
   }
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
   Briefing briefing = take_briefing(request.launch, has_prologue);
   // The file may change as soon as a detached job's caller has its ID, or between two attempts.
   if (has_prologue && !request.detached && !request.has_attempts()) briefing.script.reset();
-  if (!plan.script_copy.empty()) briefing.script_copy = plan.receipts + '/' + plan.script_copy;
-  briefing.heeds_first_line = plan.heeds_first_line;
+  if (!plan.script_copy.empty() &&
+      (!request.launch.script || request.launch.script->size() > longest_stored_script))
+    briefing.script_copy = plan.receipts + '/' + plan.script_copy;
+  briefing.heeds_first_line = plan.heeds_first_line || request.launch.heeds_first_line;
+  if (has_input) {
+    briefing.input = std::move(request.launch.input);
+    briefing.input_copy =
+        plan.receipts + '/' +
+        (plan.input_copy.empty() ? shell::name_of_copy("input", briefing.input) : plan.input_copy);
+  }
   briefing.takes_namesake = plan.was_resumed;
+  briefing.plain_path = request.plain_path;
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
   const SignalMask ignored = take_number(request.launch, ignored_signals_variable);
@@ -451,7 +545,9 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   net::name_farm_in(request.launch.environment, farm_);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
-  if (has_prologue) add_prologue(request, has_default_output, plan.awaits_directory);
+  if (has_prologue)
+    add_prologue(request, has_default_output, has_input || request.launch.lacks_input, plan.awaits_directory,
+                 plan.other_seats);
 
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
@@ -466,16 +562,25 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .tmpdir = scratch_.choose(),
                   .clients_files = streams_.are_machines_apart() ? request.layout.output_files
                                                                  : ClientLayout{}.output_files,
-                  .attempt = job.attempt,
-                  .receipts = plan.receipts,
+                  .has_result = request.layout.kinds[STDOUT_FILENO] == ClientLayout::Kind::result,
+                  .attempt = request.has_attempts() ? job.attempt : 0,
+                  .receipts = job.attempt != 0 ? plan.receipts : "",
+                  .redos = plan.redos,
                   .added_to_path = has_added_to_path ? folder_of_need_ : "",
                   .account = request.account,
                   .earlier_programs = plan.programs,
-                  .earlier_ends_ms = plan.earlier_ends_ms};
+                  .submitted_on = plan.submitted_on.value_or(plan.home),
+                  .has_jury = plan.has_jury,
+                  .may_overlap = job.may_overlap,
+                  .overlapped = job.overlapped,
+                  .ticket_stamp = plan.ticket_stamp,
+                  .model_log_since_ns = plan.model_log_since_ns,
+                  .model_log = plan.model_log};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
   if (host_.places.has_farms_tmp) std::erase_if(environment, names_clients_tmp);
+  if (host_.places.has_farms_tmp) replace_runtime_folder(environment, owner.tmpdir);
   if (!owner.tmpdir.empty()) {
     environment.push_back("TMPDIR=" + owner.tmpdir);
     job.scratch = JobScratch{owner.tmpdir, owner.gid, owner.groups, choose_keeper_of_scratch(node_)};
@@ -498,15 +603,18 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                                       (*leader)->memory());
 
   job.id = (*leader)->job().id;
+  on_started(job.id);
   (request.detached ? job.output : job.spare_output) = output_of(job.id, request);
-  if (request.detached && host_.places.ties(ties::normal_path(job.output)))
-    job.output_host = request.launch.host.substr(0, HOST_NAME_MAX);
+  if (request.detached)
+    job.output_host = owner_of_output(request.real_output.empty() ? job.output : request.real_output,
+                                      request.launch, owner, host_);
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job.id);
   if (host_.can_see_farms_tmp) scratch_.warn_of_twins((*leader)->job(), request.launch.host, names_in_tmp);
   // Starting a process takes milliseconds, so it waits for the next turn, by when the record is on its way.
-  if (has_prologue && takes_work()) node_.submit([this, owner = (*leader)->job()] { start_agent_(owner); });
+  if (has_prologue && takes_work() && !job.after)
+    node_.submit([this, owner = (*leader)->job()] { start_agent_(owner); });
   return job;
 }
 
@@ -536,59 +644,33 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   plan->was_operator |= standing.is_operator;
   if (ended.is_being_resumed() && is_former_operator && plan->settings.priority.value > 0)
     plan->settings.apply({.priority = 0}, steering_.next_revision(ended));
+  plan->overlapped = reruns_.unfinished_attempts(ended);
+  const auto has_left_writes = [this](JobId earlier) {
+    const JobRecord* record = ledger_.find_as_first(earlier);
+    return record != nullptr && record->ended && awaits_writes(*record);
+  };
+  if (std::ranges::any_of(ended.overlapped, has_left_writes) || awaits_writes(ended))
+    return tl::unexpected(Reruns::Refusal{Error::unavailable, "its last attempt's writes have not landed"});
   const StartJob& request = plan->request;
   const Roster& roster = node_.roster();
   if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
-  // A job that was given things of its machine's own can run only there.
-  const bool is_from_afar = request.launch.host != host_.name;
+  // A job whose first process is tied to its machine must begin there. One that only uses `local_places` goes
+  // home by itself.
+  const std::string& home = plan->submitted_on.value_or("").empty() ? plan->home : *plan->submitted_on;
+  const bool is_from_afar = home != roster.machine() || roster.find(roster.here())->capacity.awaits_folders;
+  const std::string output = ties::normal_path(ended.output);
   const bool is_tied = is_from_afar && (object_to_paths(request.launch, host_, is_from_afar) ||
-                                        host_.places.ties(ties::normal_path(ended.output)));
-  const NodeId at_home = is_tied ? roster.peer_on(plan->home, ended.id.number) : no_node;
-  const auto waited = std::chrono::abs(ledger_.options().wall_clock() - ended.ended.value_or(WallTime()));
-  if (is_tied && at_home == no_node && waited < patience_with_home)
+                                        (host_.places.ties(output) && !host_.places.is_at_home(output)));
+  const NodeId at_home = is_tied ? roster.peer_on(home, ended.id.number) : no_node;
+  if (is_tied && at_home == no_node)
     return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
-  const auto is_back = [this](const std::string& mount) {
-    return mounts_ == nullptr || mounts_->is_anywhere(mount);
-  };
-  std::set<std::string> awaited = plan->mounts;
-  if (roster.machine() == plan->home || roster.peer_on(plan->home, ended.id.number) != no_node)
-    awaited.insert(plan->homes_mounts.begin(), plan->homes_mounts.end());
-  if (plan->awaits_directory && waited < patience_with_mounts && !std::ranges::all_of(awaited, is_back))
-    return tl::unexpected(Reruns::Refusal{Error::unavailable, "a file server is missing"});
-  // Its machine may start its daemon before it mounts the servers, and no other's mount would serve.
-  const bool has_own_paths = object_to_paths(request.launch, host_, /*is_from_afar=*/true).has_value();
-  const NodeId bound_to = is_from_afar || !takes_work() ? at_home : roster.here();
-  for (const std::string& mount : plan->homes_mounts) {
-    if (!has_own_paths || bound_to == no_node || mounts_ == nullptr || mounts_->may_be_on(bound_to, mount))
-      continue;
-    if (mounts::is_at_or_below(physical_directory(request.launch), mount)) {
-      return tl::unexpected(Reruns::Refusal{
-          Error::refused, fmt::format("its directory is on {}, which its machine has not mounted", mount),
-          patience_with_mounts});
-    }
-    if (waited < patience_with_mounts)
-      return tl::unexpected(Reruns::Refusal{Error::unavailable, "its machine lacks a file server"});
-  }
-  // Its first shell would take the bare mount point for a folder that has been restored. It avoids that
-  // only by the farm's list, which this machine's own mounts may be ahead of.
-  // A folder below such a point is found only where it really is, as on the server's own disk.
-  if (const std::string directory(physical_directory(request.launch)); plan->homes_mounts.contains(directory))
-    awaited.insert(directory);
-  for (const std::string& mount : awaited) {
-    if (plan->was_resumed && mounts::is_at_or_below(physical_directory(request.launch), mount) &&
-        mounts_ != nullptr && !mounts_->is_listed(mount)) {
-      return tl::unexpected(Reruns::Refusal{
-          Error::refused,
-          fmt::format("its directory is on {}, which no machine that takes work has mounted", mount),
-          patience_with_mounts});
-    }
-  }
-  auto job = create(*plan, is_from_afar && at_home == no_node, ended.output);
+  if (!is_tied && streams_.are_machines_apart()) plan->other_seats = seats_for(ended.id, roster.view());
+  auto job = create(*plan, /*is_from_afar=*/false, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
-  job->notices.add({.text = fmt::format("this is attempt {}: {} job {}", request.attempt,
-                                        cause_of_rerun(ended), ended.id.number),
-                    .forbids_success = false});
+  job->notices.add({.text = describe_rerun(ended, request.attempt), .forbids_success = false});
+  if (ended.is_being_resumed() && ended.resumer.value_or(ended.uid) != ended.uid)
+    job->notices.add(notice_of_operator(*ended.resumer, "resumed the job"));
   open(*job, std::nullopt, [this, id = job->id, at_home, unlike = nodes_passed_over(ended, roster.view())] {
     if (at_home == no_node) return begin_again(id, unlike);
     begin_again_on(id, at_home);
@@ -600,7 +682,8 @@ void JobService::resume_ended(Session& session, RunJobAgain request, const Clien
   if (const auto objection = objection_to_starting(session, session.caller().uid))
     return call.fail(objection->error, objection->message);
   const Caller& caller = session.caller();
-  reruns_.resume(request.job, caller.uid, {caller.gid, caller.groups},
+  reruns_.resume(request.job,
+                 {caller.uid, {caller.gid, caller.groups}, session.is_operator(), std::move(request.redos)},
                  [call](const tl::expected<JobId, Reruns::Refusal>& next) {
                    if (next) return call.reply(*next);
                    if (next.error().reason.empty()) return fail_to_find(call, next.error().error);
@@ -696,7 +779,8 @@ std::string JobService::turn_back(JobId job, const std::string& reason) {
 
 void JobService::confirm_control(Session& session, ConfirmJobControl request,
                                  const ClientCall<ConfirmJobControl>& call) {
-  reruns_.stops().confirm(request.job, session.caller().uid, request.is_stop, [call](Result<> stored) {
+  const Uid caller = session.is_operator() ? root_uid : session.caller().uid;
+  reruns_.stops().confirm(request.job, caller, request.is_stop, [call](Result<> stored) {
     if (stored) return call.reply();
     call.fail(stored.error(),
               "it has had the signal, but that is not stored yet, so a failure could undo it");
@@ -785,6 +869,9 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
 
 void JobService::explain_job(Session&, ExplainJob request, const ClientCall<ExplainJob>& call) {
   if (!is_valid(request.job.origin())) return call.fail(Error::invalid);
+  if (request.only_silence)
+    return explain_silence(node_.roster(), node_.kernel(), request.job, ExplainJob::patience,
+                           [call](const std::string& nodes) { call.reply(nodes); });
   struct Causes {
     std::string delay, stall;
   };
@@ -872,7 +959,19 @@ void JobService::explain(JobPage page, const ClientCall<ListJobs>& call, const s
     call.reply(*reply);
   };
   if (jobs.empty()) return finish();
-  const auto gathered = after_all(2, finish);
+  const auto reasons = std::make_shared<std::optional<QueueWaits::Reasons>>();
+  const auto gathered = after_all(3, [reply, reasons, finish] {
+    for (JobRow& row : reply->rows) add_queue_wait(row, *reasons);
+    finish();
+  });
+  std::vector<JobId> with_needs;
+  for (const JobRecord& job : jobs) {
+    if (!job.ended && job.progress.or_blank().stage == Progress::Stage::open) with_needs.push_back(job.id);
+  }
+  queue_waits_.ask(std::move(with_needs), [reasons, gathered](const QueueWaits::Reasons* given) {
+    if (given != nullptr) *reasons = *given;
+    gathered();
+  });
   const auto explained = after_all(jobs.size(), [this, reply, gathered] {
     stalls_.list(500ms, [reply, gathered](const Stalls::Table& stalls) {
       for (JobRow& row : reply->rows) add_stall(row, stalls);

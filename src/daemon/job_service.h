@@ -8,6 +8,7 @@
 #include "daemon/present_rights.h"
 #include "jobs/progress_collector.h"
 #include "jobs/progress_reporter.h"
+#include "jobs/queue_waits.h"
 #include "jobs/reruns.h"
 #include "jobs/send_off.h"
 #include "jobs/stalls.h"
@@ -15,14 +16,14 @@
 #include "net/own_farm.h"
 #include "shell/host.h"
 
-#include "likeness/farms_mounts.h"
-
 namespace vproc {
 
 class JobService {
  public:
   JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell, ScratchFolders& scratch,
              HostFacts host);
+
+  std::function<void(JobId)> on_started = [](JobId) {};  // Before any of the job has run.
 
   // A phrase for what stopping this node would cut short, or nothing. If it `is_late`, a grace that is on its
   // job's record does not count, since a coordinator would take that up again.
@@ -38,13 +39,12 @@ class JobService {
   // The operator's needs for programs, and the folder that has the program `need`.
   void provide(ProgramNeeds needs, std::string folder_of_need, const net::Farm& farm);
   void check_rights(const AccessRules& rules) { rights_.heed(rules); }  // At each later attempt.
-  // Likewise. `read_own` gives this machine's shared mounts, of which the farm's list may lack the newest.
-  void await_mounts(const likeness::FarmsMounts& mounts, std::function<std::set<std::string>()> read_own) {
-    mounts_ = &mounts;
-    read_own_mounts_ = std::move(read_own);
-  }
   // `start` is called for a job that is sure to need its agent here, while its record is being stored.
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
+  std::function<bool(const JobRecord& ended)> awaits_writes = [](const JobRecord&) { return false; };
+  std::function<std::optional<JobId>(Uid, std::string_view, std::string_view)> find_killed_job =
+      [](Uid, auto, auto) { return std::nullopt; };
+  std::function<void(JobId)> forget_killed_job;  // These three are as in KilledWrites.
 
  private:
   using Starter = std::pair<Uid, client::ClientToken>;
@@ -61,6 +61,10 @@ class JobService {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
   }
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
+  void start_after_killed_jobs(Instant until, Session& session, client::StartJob request,
+                               const ClientCall<client::StartJob>& call);
+  void start_first_attempt(Session& session, client::StartJob request,
+                           const ClientCall<client::StartJob>& call);
   void start_next_attempt(Session& session, client::StartJob request,
                           const ClientCall<client::StartJob>& call);
   std::optional<client::Failure> objection_to_starting(const Session& session, Uid user);
@@ -84,6 +88,7 @@ class JobService {
   bool takes_work() const;
   void confirm_control(Session& session, client::ConfirmJobControl request,
                        const ClientCall<client::ConfirmJobControl>& call);
+  void may_overlap(Session& session, client::MayOverlap request, const ClientCall<client::MayOverlap>& call);
   void find_latest(Session& session, client::FindLatestAttempt request,
                    const ClientCall<client::FindLatestAttempt>& call);
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
@@ -124,13 +129,12 @@ class JobService {
   AttachedClients clients_;
   SendOff send_off_;
   PresentRights rights_{node_.roster(), node_.timers(), ledger_};
-  const likeness::FarmsMounts* mounts_ = nullptr;
-  std::function<std::set<std::string>()> read_own_mounts_;
   Reruns reruns_;
   Steering steering_{node_.timers(), ledger_, node_.room()};
+  QueueWaits queue_waits_{node_.roster(), node_.timers(), node_.post(), node_.room()};
   progress::Reporter reporter_;
   progress::Collector collector_;
-  std::vector<std::function<void()>> second_looks_;  // At records that await word of their output.
+  std::vector<std::function<void()>> second_looks_;  // At records that await word of output or of writes.
   Timer second_look_timer_{node_.timers(), [this] {
                              for (const auto& look : std::exchange(second_looks_, {})) look();
                            }};

@@ -1,5 +1,6 @@
 #include "daemon/job_start.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,13 +13,15 @@
 namespace vproc {
 namespace {
 
-// A mount that is missing leaves an empty folder on the way.
+// A mount that is missing leaves an empty folder on the way. Another machine may have it.
 constexpr std::string_view await_directory = R"sh(
 until [ -d "$1" ] || (: <.) 2>/dev/null ||
   (until [ -d "$1/" ]; do set -- "${1%/*}"; done; set -- "$1"/*; [ -e "$1" ]); do
+  for vp_node in {nodes}; do migrate "$vp_node" 2>/dev/null && [ -d "$1" ] && break 2; done
   vpnotice "the job had to wait for its directory, $1: a file server may be missing"
   command -p sleep 1
-done)sh";
+done
+unset vp_node)sh";
 // A failure is tried again in a subshell, to catch its message.
 constexpr std::string_view check_directory = R"sh(
 [ -d "$1" ] || (: <.) 2>/dev/null || {
@@ -38,10 +41,21 @@ constexpr std::string_view explain_output = R"sh(
   exit 126
 })sh";
 constexpr std::string_view open_input = R"sh(
-vpinput "${{{0}%% *}}" "${{{0}#* }}"
-unset {0})sh";
+vpinput || exit 126)sh";
+constexpr std::string_view stamp_kept_outputs = R"sh(
+vpkept; for vp_note in $vp_notes; do vpkept "$vp_note"; done; unset vp_note vp_notes)sh";
 constexpr std::string_view become_job = R"sh(
 shift 2; exec vsh "$@")sh";
+
+// The start of an objection, if the user may never have typed the path.
+std::string variable_naming(const std::string& path, const client::Launch& launch) {
+  const auto has_it = [&](const std::string& text) { return text.find(path) != text.npos; };
+  const auto variable = std::ranges::find_if(launch.environment, has_it);
+  if (variable == launch.environment.end() || path == launch.own_paths.front() ||
+      std::ranges::any_of(launch.arguments, has_it))
+    return {};
+  return fmt::format("unset {:.100}, unless the job needs it: ", variable->substr(0, variable->find('=')));
+}
 
 }  // namespace
 
@@ -55,7 +69,9 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
     const bool is_farms = !has_own_tmp || (&given != launch.own_paths.data() &&
                                            std::ranges::count(ties::replaced_places, path) != 0);
     if (here.places.has_farms_tmp && ties::is_replaced(path) && is_farms) continue;
-    if (auto objection = object_to_path(path, launch.host, here, is_from_afar)) return objection;
+    const bool is_left_to_walk = &given != launch.own_paths.data() && here.places.is_at_home(path);
+    if (auto objection = object_to_path(path, launch.host, here, is_from_afar && !is_left_to_walk))
+      return variable_naming(given, launch) + *objection;
   }
   return std::nullopt;
 }
@@ -76,7 +92,9 @@ std::optional<std::string> object_to_path(const std::string& path, const std::st
 std::string local_file_given(const client::Launch& launch, const HostFacts& here) {
   for (std::size_t i = 1; i < launch.own_paths.size(); ++i) {
     std::string path = ties::normal_path(launch.own_paths[i]);
-    if (here.places.has_farms_tmp && here.places.ties(path) && path.size() < PATH_MAX) return path;
+    if (here.places.has_farms_tmp && here.places.ties(path) && !here.places.is_at_home(path) &&
+        path.size() < PATH_MAX)
+      return path;
   }
   return {};
 }
@@ -86,11 +104,24 @@ std::string reason_to_start_here(const client::Launch& launch, const HostFacts& 
   return path.empty() ? "" : "it was given " + path;
 }
 
+std::string owner_of_output(const std::string& path, const client::Launch& launch, const Job& job,
+                            const HostFacts& here) {
+  const std::string normal = ties::normal_path(path);
+  if (here.places.is_at_home(normal) && !job.submitted_on.empty()) return "machine " + job.submitted_on;
+  return here.places.ties(normal) ? launch.host.substr(0, HOST_NAME_MAX) : "";
+}
+
 bool names_clients_tmp(std::string_view variable) {
   const std::size_t end = variable.find('=');
   const std::string_view name = variable.substr(0, end);
   return (name == "TMP" || name == "TEMP" || name == "TEMPDIR") &&
          ties::is_replaced(variable.substr(end + 1));
+}
+
+void replace_runtime_folder(std::vector<std::string>& environment, const std::string& tmpdir) {
+  const std::string name = "XDG_RUNTIME_DIR=";
+  const auto is_logins = [&](std::string_view variable) { return variable.starts_with(name + "/run/user/"); };
+  if (std::erase_if(environment, is_logins) != 0 && !tmpdir.empty()) environment.push_back(name + tmpdir);
 }
 
 std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFacts& here) {
@@ -137,18 +168,20 @@ const std::string& physical_directory(const client::Launch& launch) {
   return is_known ? paths.front() : launch.directory;
 }
 
-void add_prologue(client::StartJob& request, bool has_default_output, bool awaits_directory) {
-  std::string script(awaits_directory ? await_directory : "");
+void add_prologue(client::StartJob& request, bool has_default_output, bool has_input, bool awaits_directory,
+                  const std::vector<NodeId>& other_seats) {
+  std::string nodes;
+  for (const NodeId node : other_seats) nodes += ' ' + std::to_string(number_of(node));
+  std::string script(request.after.empty() ? "" : "vpafter || exit 1");
+  if (awaits_directory || !request.after.empty())
+    script += absl::StrReplaceAll(std::string(await_directory), {{"{nodes}", nodes}});
   script += check_directory;
   if (request.detached && request.output.empty()) script += use_default_file;
   if (request.detached) {
     script += has_default_output ? open_default_output : open_named_output;
     script += explain_output;
-    const auto names_input = [](std::string_view variable) {
-      return variable.substr(0, variable.find('=')) == detached_input_variable;
-    };
-    if (std::ranges::any_of(request.launch.environment, names_input))
-      script += fmt::format(open_input, detached_input_variable);
+    if (has_input) script += open_input;
+    if (request.attempt > 1) script += stamp_kept_outputs;
   }
   script += become_job;
   // Other machines may know the directory only by the path with links, so a name in it is opened from there.

@@ -32,12 +32,14 @@ void ListingService::list(const ListProcesses& request, const Call& call, Instan
   // In an outage, its time in the queue was spent waiting for the same silent nodes.
   const Duration waited = node_.roster().suspects().any() ? node_.timers().now() - asked : 0s;
   const Duration left = request.partial ? std::max(partial_patience - waited, least_patience) : patience;
-  node_.kernel().list(request.scope, left, request.partial, [this, call, done](Result<Listing> listing) {
-    if (!listing && listing.error() == Error::no_such_process) listing = Listing();
-    if (listing) return send(std::make_shared<Listing>(std::move(*listing)), 0, call, done);
-    call.fail(listing.error());
-    done();
-  });
+  const auto give_up =
+      node_.kernel().list(request.scope, left, request.partial, [this, call, done](Result<Listing> listing) {
+        if (!listing && listing.error() == Error::no_such_process) listing = Listing();
+        if (listing) return send(std::make_shared<Listing>(std::move(*listing)), 0, call, done);
+        call.fail(listing.error());
+        done();
+      });
+  call.on_abandoned([&node = node_, give_up] { node.submit(give_up); });
 }
 
 void ListingService::find_writer(Uid user, const FindWriter& request, const ClientCall<FindWriter>& call) {

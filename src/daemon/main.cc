@@ -3,27 +3,36 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "agent/orders.h"
 #include "annals/pen.h"
 #include "daemon/agent_main.h"
+#include "daemon/auto_number.h"
 #include "daemon/cgroups.h"
 #include "daemon/crash_signals.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
 #include "daemon/small_objects.h"
 #include "daemon/spare_buffers.h"
+#include "keeper/keeper.h"
 #include "net/version.h"
 #include "obituary/watcher.h"
+#include "os/quiet_thread.h"
+#include "spawner/keepers_roll.h"
+#include "spawner/warden.h"
+#include "spawner/warden_orders.h"
 
 namespace {
 
 constexpr const char* drained_flag = "--drained";
+constexpr const char* owners_flag = "--drained-by-owner";
 
 void prepare_process() {
   ::prctl(PR_SET_NAME, program_invocation_short_name);  // It is "exe" once we have started again.
@@ -53,12 +62,19 @@ std::vector<int> inherited_descriptors() {
   return all;
 }
 
+// A daemon that has started again is still the parent of its last life's warden and kept frames.
+void reap_inherited_children() {
+  std::ifstream list(fmt::format("/proc/self/task/{}/children", ::getpid()));
+  for (pid_t child = 0; list >> child;)
+    vproc::os::start_quiet_thread([child] { ::waitpid(child, nullptr, 0); });
+}
+
 // As the same program, even if another has been installed since.
-int start_again(std::vector<char*> words, const std::vector<int>& inherited, bool is_drained) {
-  std::string drained = drained_flag;
-  std::erase_if(words,
-                [&](std::string_view word) { return word == "--replace-coordinators" || word == drained; });
-  if (is_drained) words.push_back(drained.data());
+int start_again(std::vector<char*> words, const std::vector<int>& inherited, std::string drain_flag) {
+  std::erase_if(words, [](std::string_view word) {
+    return word == "--replace-coordinators" || word == drained_flag || word == owners_flag;
+  });
+  if (!drain_flag.empty()) words.push_back(drain_flag.data());
   words.push_back(nullptr);
   for (const int fd : inherited) ::fcntl(fd, F_SETFD, 0);
   ::execv("/proc/self/exe", words.data());
@@ -104,6 +120,8 @@ void operator delete(void* object, std::size_t /*size*/) noexcept { operator del
 
 int main(int argc, char** argv) {
   if (argc == 1 && argv[0] == vproc::agent::spawner_name) vproc::run_spawner(argv[0]);
+  if (argc == 1 && argv[0] == vproc::spawner::warden_name) vproc::spawner::run_warden();
+  if (argc == 1 && argv[0] == vproc::spawner::keeper_name) vproc::keeper::run(argv[0]);
   if (argc == 1 && argv[0] == vproc::obituary::watcher_name) vproc::obituary::run_watcher();
   if (argc == 1 && argv[0] == vproc::annals::Pen::process_name) vproc::annals::Pen::run();
 
@@ -115,10 +133,10 @@ int main(int argc, char** argv) {
   // upgrade that changes the protocol (docs/operations.md). No gain was measured; journal/leases.md says why
   // the farm freezes.
   bool replace_coordinators = false;
-  bool is_drained = false;
+  bool is_drained = false, is_drained_by_owner = false;
   {
     CLI::App app("One node of a vproc cluster. SIGTERM makes it move its processes away and leave.", "vpd");
-    app.add_option("-c,--config", path, "A TOML file with node, address, credentials and [etcd] endpoints")
+    app.add_option("-c,--config", path, "A TOML file with node, credentials and [etcd] endpoints")
         ->required();
     app.add_option("--default-cgroup", default_cgroup,
                    "The cgroup to use, if it can be used and the configuration names none");
@@ -126,7 +144,8 @@ int main(int argc, char** argv) {
                          fmt::format("vpd {} (protocol {})", vproc::net::release, vproc::net::wire_version));
     app.add_flag("--replace-coordinators", replace_coordinators,
                  "Take over from the coordinators on record, which must all have stopped for good");
-    app.add_flag(drained_flag, is_drained)->group("");  // Only start_again gives it.
+    app.add_flag(drained_flag, is_drained)->group("");  // Only start_again gives these.
+    app.add_flag(owners_flag, is_drained_by_owner)->group("");
     try {
       app.parse(argc, argv);
     } catch (const CLI::ParseError& error) {
@@ -134,12 +153,17 @@ int main(int argc, char** argv) {
     }
   }
   const std::vector<int> inherited = inherited_descriptors();
+  reap_inherited_children();
   bool lacks_name = false;
   auto config = vproc::net::read_file(path).and_then(
       [&](const auto& text) { return vproc::parse_config(text, path, &lacks_name); });
   // At boot a name may be late, and the service is not started again after a usage error.
   if (!config) return give_up(lacks_name ? 1 : usage_error, config.error());
-  config->is_drained = is_drained;
+  config->is_drained = is_drained || is_drained_by_owner;
+  config->is_drained_by_owner = is_drained_by_owner;
+  if (config->node == vproc::no_node) {
+    if (const auto claimed = vproc::claim_number(*config); !claimed) return give_up(1, claimed.error());
+  }
 
   if (!config->cgroup.empty()) {
     const auto folder = vproc::Cgroups::prepare(config->cgroup, config->node);
@@ -160,7 +184,8 @@ int main(int argc, char** argv) {
   if (!daemon) return give_up(1, daemon.error());
   (*daemon)->run();
   if (!(*daemon)->wants_restart()) return 0;
-  is_drained = (*daemon)->is_drained();
+  const char* const whose = (*daemon)->is_drained_by_owner() ? owners_flag : drained_flag;
+  const std::string drain_flag = (*daemon)->is_drained() ? whose : "";
   daemon->reset();
-  return start_again({argv, argv + argc}, inherited, is_drained);
+  return start_again({argv, argv + argc}, inherited, drain_flag);
 }

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration report_lead = 10ms;       // Before the heartbeat that is to carry it.
 constexpr Duration between_reports = 600ms;  // At most. No lease may come to say when that heartbeat is due.
 constexpr Duration longest_sleep = 600ms;
+constexpr Duration between_guards = 250ms;
+constexpr std::chrono::seconds longest_hold_up = 1s;
+static_assert(between_guards + longest_sleep < longest_hold_up);
 constexpr Duration look_at_hung_loop = 20ms;
 constexpr Duration between_catch_ups = 10ms;  // Every packet from a later view asks for one.
 
@@ -145,6 +148,10 @@ void MembershipThread::catch_up(ViewNumber view, NodeId peer) {
   orders_->post([=, this] { membership_->catch_up(view, peer); });
 }
 
+void MembershipThread::prove_folders(FolderProof proof) {
+  orders_->post([=, this] { membership_->prove_folders(proof); });
+}
+
 void MembershipThread::set_draining(bool draining) {
   orders_->post([=, this] { membership_->set_draining(draining); });
 }
@@ -157,8 +164,10 @@ void MembershipThread::note_ready(Incarnation self) {
   orders_->post([=, this] { membership_->note_ready(self); });
 }
 
-void MembershipThread::leave(std::function<void()> done) {
-  orders_->post([this, done = std::move(done)] { membership_->leave([this, done] { news_->post(done); }); });
+void MembershipThread::leave(std::function<void()> done, bool comes_back) {
+  orders_->post([this, comes_back, done = std::move(done)] {
+    membership_->leave([this, done] { news_->post(done); }, comes_back);
+  });
 }
 
 bool MembershipThread::set_drain_reason(const std::string& reason) {
@@ -167,6 +176,14 @@ bool MembershipThread::set_drain_reason(const std::string& reason) {
 
 bool MembershipThread::set_setting(std::string key, std::string value, ViewNumber seen) {
   return ask([&] { return membership_->set_setting(std::move(key), std::move(value), seen); });
+}
+
+Result<ViewNumber> MembershipThread::edit_record(const RecordEdit& edit, const std::string& machine) {
+  return ask([&] { return membership_->edit_record(edit, machine); });
+}
+
+std::string MembershipThread::drain_reason() {
+  return ask([this] { return membership_->drain_reason(); });
 }
 
 std::optional<Member> MembershipThread::on_record(NodeId node) {
@@ -203,6 +220,7 @@ MembershipHooks MembershipThread::membership_hooks() {
       hooks_.expelled();
     });
   };
+  hooks.displaced = [this] { news_->post([this] { hooks_.displaced(); }); };
   hooks.lease_extended = [this] { tell_of_lease(); };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
     news_->post([=, this] { hooks_.suspects_changed(suspects); });
@@ -241,12 +259,14 @@ const PathReport& MembershipThread::path() {
 }
 
 void MembershipThread::run() {
+  loan_.emplace();
   for (; !is_stopping_; stand_still_while_loop_hangs()) {
     const auto time_left = [this] {
       const std::optional<Instant> deadline = timers_.next_deadline();
       return deadline ? std::min(*deadline - net::now(), longest_sleep) : longest_sleep;
     };
     timers_.set_now(net::now());
+    guard_against_loops_locks();
     orders_->run_all();
     if (time_left() <= 0s) datagrams_.receive();  // We may have been the silent one.
     timers_.fire_due();
@@ -257,7 +277,7 @@ void MembershipThread::run() {
     const Instant limit = net::now() + 50ms;
     for (int handlers = 0; handlers < 16 && net::now() < limit && context_.poll_one() != 0;) ++handlers;
   }
-  lend_priority(false);
+  loan_.reset();
 }
 
 LoopWatch::Effort MembershipThread::look_at_loop() const {
@@ -267,26 +287,25 @@ LoopWatch::Effort MembershipThread::look_at_loop() const {
 void MembershipThread::aid_starved_loop() {
   loop_aid_.advance(timers_.now(), rounds_, nodes_per_core_);
   if (const auto next = loop_aid_.next_look()) loan_timer_.set(*next - timers_.now());
-  lend_priority(loop_aid_.loan_ends() && membership_->holds_lease());
+  os::PriorityLoan::set(loop_aid_.loan_ends() && membership_->holds_lease());
 }
 
-// The loop is the process's first thread.
-void MembershipThread::lend_priority(bool is_lent) {
-  if (is_lent == loops_own_class_.has_value()) return;
-  const sched_param ordinary{}, lowest_real_time{.sched_priority = 1};
-  if (const std::optional<int> own_class = std::exchange(loops_own_class_, std::nullopt)) {
-    ::sched_setscheduler(::getpid(), *own_class, &ordinary);
-    return;
-  }
-  loops_own_class_ = ::sched_getscheduler(::getpid());
-  ::sched_setscheduler(::getpid(), SCHED_RR | SCHED_RESET_ON_FORK, &lowest_real_time);
+// The two threads share malloc's locks. A loop that lost its processor while it held one would keep this
+// thread from its heartbeats.
+void MembershipThread::guard_against_loops_locks() {
+  if (timers_.now() < guarded_at_ + between_guards) return;
+  guarded_at_ = timers_.now();
+  loan_->lend_after(membership_->holds_lease() ? longest_hold_up : 0s);
 }
 
 // To the rest of the cluster this is a pause of the whole daemon.
 void MembershipThread::stand_still_while_loop_hangs() {
-  const auto is_hung = [this] { return !is_stopping_ && loop_watch_.is_hung(net::now(), steps_); };
+  const auto is_hung = [this] {
+    return !is_stopping_ && loop_watch_.is_hung(net::now(), steps_, nodes_per_core_);
+  };
   if (!is_hung()) return;
-  lend_priority(false);
+  loan_->lend_after(0s);
+  os::PriorityLoan::set(false);
   spdlog::error("this node's work has hung, so it stops its heartbeats to be declared dead");
   while (is_hung()) std::this_thread::sleep_for(look_at_hung_loop);
 }

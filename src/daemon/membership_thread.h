@@ -17,6 +17,7 @@
 #include "net/datagrams.h"
 #include "net/inbox.h"
 #include "os/machine.h"
+#include "os/priority_loan.h"
 #include "os/thread_effort.h"
 
 namespace vproc {
@@ -28,6 +29,7 @@ class MembershipThread {
     std::function<void(Incarnation self)> admitted;
     std::function<void(ViewNews)> view_changed;
     std::function<void()> expelled;
+    std::function<void()> displaced;
     std::function<void(bool had_lapsed)> lease_extended;
     std::function<void(const NodeSet&)> suspects_changed;
     std::function<Load()> load;
@@ -66,12 +68,15 @@ class MembershipThread {
   void receive(std::string_view probe);
   void catch_up(ViewNumber view, NodeId peer);
   void set_draining(bool draining);
+  void prove_folders(FolderProof proof);
   void note_settled(ViewNumber view);
   void note_ready(Incarnation self);
-  void leave(std::function<void()> done);
+  void leave(std::function<void()> done, bool comes_back);
   // and these wait for the thread.
   bool set_drain_reason(const std::string& reason);
   bool set_setting(std::string key, std::string value, ViewNumber seen);
+  Result<ViewNumber> edit_record(const RecordEdit& edit, const std::string& machine);
+  std::string drain_reason();
   std::optional<Member> on_record(NodeId node);
   std::vector<NodeRow> table();
 
@@ -88,7 +93,7 @@ class MembershipThread {
   void run();
   LoopWatch::Effort look_at_loop() const;
   void aid_starved_loop();
-  void lend_priority(bool is_lent);
+  void guard_against_loops_locks();
   void stand_still_while_loop_hangs();
   void tell_of_view(ViewNews news);
   void tell_of_lease();
@@ -119,7 +124,8 @@ class MembershipThread {
   os::ThreadEffort loops_effort_;
   LoopWatch loop_watch_{[this] { return look_at_loop(); }};
   LoopAid loop_aid_{[this] { return look_at_loop(); }};
-  std::optional<int> loops_own_class_;  // Of scheduling, during a loan.
+  std::optional<os::PriorityLoan> loan_;  // While the thread runs.
+  Instant guarded_at_{};
   Timer loan_timer_{timers_, [this] { aid_starved_loop(); }};
   Load load_;
   PathReport path_;

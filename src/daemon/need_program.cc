@@ -1,5 +1,6 @@
 #include "daemon/need_program.h"
 
+#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 
 namespace vproc {
@@ -29,6 +30,16 @@ std::string provide_need(const fs::path& cluster_folder) {
   }
   spdlog::warn("only vsh scripts can use 'need' here, since no link to {} can be made", vsh.native());
   return {};
+}
+
+std::vector<std::string> own_programs(const std::string& folder_of_need) {
+  std::error_code ignored;
+  const fs::path folder = fs::read_symlink("/proc/self/exe", ignored).parent_path();
+  std::vector<std::string> paths{folder / "vp", folder / "vsh"};
+  if (!folder_of_need.empty()) paths.push_back(folder_of_need + "/need");
+  for (std::string& path : paths)
+    path = absl::StrReplaceAll(path, {{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}});
+  return paths;
 }
 
 bool add_to_path(std::vector<std::string>& environment, const std::string& folder) {

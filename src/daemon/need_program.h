@@ -13,4 +13,8 @@ std::string provide_need(const std::filesystem::path& cluster_folder);
 // Adds the folder to the end of PATH, if that is set and lacks it. True if it did.
 bool add_to_path(std::vector<std::string>& environment, const std::string& folder);
 
+// Patterns for `uncompared`. Any build of these will do that speaks the farm's protocol, and each machine's
+// own does.
+std::vector<std::string> own_programs(const std::string& folder_of_need);
+
 }  // namespace vproc

@@ -12,6 +12,7 @@ namespace {
 
 using client::ListProcesses;
 using client::Migrate;
+using client::OrderNeed;
 using client::Requeue;
 using client::Resolve;
 using client::SendSignal;
@@ -75,11 +76,12 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
   const SignalInfo info{.signal = request.signal,
                         .uid = sender_of(session, request.target),
                         .is_suspension = request.signal == SIGSTOP && session.own_job &&
-                                         request.target == Scope::of(*session.own_job)};
+                                         request.target == Scope::of(*session.own_job),
+                        .is_from_operator = session.is_operator() && !session.own_job};
   // A stop by Ctrl-Z is recorded by the job's first process, which may have gone by the time of `fg`.
-  const bool affects_rerun =
-      may_stand_for_job(session, request.target) &&
-      (!session.own_job || JobKills::ends_job(request.signal) || request.signal == SIGCONT);
+  const bool affects_rerun = may_stand_for_job(session, request.target) &&
+                             (!session.own_job || session.own_job_may_overlap ||
+                              JobKills::ends_job(request.signal) || request.signal == SIGCONT);
   const Pid target = request.target.id;
   const auto lapse = session.restrictions.lapse ? session.restrictions.lapse() : std::nullopt;
   if (lapse && session.own_job && request.target.kind == Scope::Kind::group) {
@@ -118,6 +120,18 @@ void requeue(Kernel& kernel, const Session& session, const Requeue& request,
   });
 }
 
+void order_need(Kernel& kernel, const Session& session, const OrderNeed& request,
+                const ClientCall<OrderNeed>& call) {
+  NeedOrder order{request.kind, request.names.substr(0, NeedOrder::longest_names)};
+  if (session.is_operator()) order.operator_id = session.caller().uid;
+  const auto taken = [call](const MoveResult& result) {
+    if (!result) return call.fail(result.error().error, result.error().reason);
+    call.reply();
+  };
+  kernel.requeue(session.is_operator() ? root_uid : session.caller().uid, request.pid, taken,
+                 std::move(order));
+}
+
 // A dying process turns a move away, but its end may yet wait a long time, for its last output say. The
 // client is told that it has gone only when a listing agrees.
 class Migrations {
@@ -143,7 +157,8 @@ class Migrations {
       if (result.error().error == Error::no_such_process) return confirm_end(move);
       move.call.fail(result.error().error, result.error().reason);
     };
-    node_.kernel().migrate(move.caller, move.request.pid, move.request.to, answered, move.request.force);
+    node_.kernel().migrate_by_hand(move.caller, move.request.pid, move.request.to, answered,
+                                   move.request.force);
   }
 
   void confirm_end(const Migration& move) {
@@ -196,6 +211,9 @@ void serve_processes(Sessions& sessions, Reruns& reruns, Store& store) {
   sessions.on<Migrate>([migrations](Session& session, auto request,
                                     auto call) { migrations->start(session.caller().uid, request, call); },
                        client::max_calls_at_once);
+  sessions.on<OrderNeed>(
+      [&](Session& session, auto request, auto call) { order_need(kernel, session, request, call); },
+      client::max_calls_at_once);
   sessions.on<Requeue>(
       [&](Session& session, auto request, auto call) { requeue(kernel, session, request, call); },
       client::max_calls_at_once);

@@ -5,27 +5,23 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <random>
 
+#include "base/callbacks.h"
 #include "daemon/drain_duties.h"
+#include "jobs/last_attempt.h"
 #include "net/socket.h"
 #include "os/machine.h"
 #include "os/self.h"
+#include "room/kept_holds.h"
 #include "spawner/farm_tmp.h"
 
 namespace vproc {
-namespace {
-
-Scratch scratch_around_history(const Config& config) {
-  const std::string& scratch = config.places.scratch;
-  const bool is_inside = !scratch.empty() && config.history.starts_with(scratch + '/');
-  return is_inside && config.farm_tmp ? config.farm_tmp->scratch : Scratch();
-}
-
-}  // namespace
 
 Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver,
                    MembershipThread& membership, Store& store, std::uint64_t seed, const Config& config,
-                   int lifeline)
+                   FolderWatch& folders, int lifeline)
     : config_(config),
+      folders_(folders),
+      membership_(membership),
       agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents, lifeline),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
       node_(self,
@@ -45,6 +41,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    },
                .log = [](std::string_view line) { spdlog::error("{}", line); },
+               .retention = config.keep_jobs,
                .silent_window = config.client_timeout,
                .has_client = net::is_flag_raised}),
       scratch_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), ledger_, files_,
@@ -60,13 +57,24 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       cgroups_(config.cgroup.empty() ? nullptr
                                      : std::make_unique<Cgroups>(config.cgroup, node_.room(), programs_)),
       core_shares_(node_.timers(), node_.kernel(), node_.room(), programs_.hooks()),
+      keepers_(loop, node_, streams_, likeness_,
+               {.doors = config.keepers_doors(),
+                .lifeline = lifeline,
+                .farm_tmp = config.farm_tmp ? config.farm_tmp->space.get() : -1,
+                .setting_for = std::bind_front(&agent::Agents::setting_for, &agents_),
+                .places = config.heeds_ties ? std::optional(config.places) : std::nullopt,
+                .mounts = config.mounts,
+                .mounts_for = std::bind_front(&Services::declarations_for, this)}),
       shell_(node_.timers(), streams_, node_.room(), &programs_,
              {.locality = locality_.get(),
               .roster = &node_.roster(),
               .processor_time = os::processor_time_of_thread,
               .can_run_programs = [this](const Job& job) { return agents_.permits().would_grant(job); },
+              .keepers = &keepers_,
               .likeness = &likeness_,
-              .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_)}),
+              .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_),
+              .may_begin = std::bind_front(&Prerequisites::poll, &prerequisites_),
+              .survivors = &survivors_}),
       pen_(loop, std::bind_front(&Node::submit, &node_), config.history, config.history_key,
            [](std::string_view trouble) { spdlog::error("the history is not being written: {}", trouble); }),
       clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
@@ -74,16 +82,31 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       history_reader_(loop, node_, clients_.sessions(), config.history),
       farm_(clients_.sessions(), std::bind_front(&MembershipThread::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),
-      census_(node_, agents_) {
+      census_(node_, agents_, std::bind_front(&Streams::homes_of_files, &streams_)) {
   if (config.heeds_ties) files_.is_in_local_place = std::bind_front(&ties::Places::is_local, config.places);
   if (config.heeds_ties)
-    agents_.on_started([&roster = node_.roster(), declared = config.mounts](agent::AgentLink& link) {
+    agents_.on_started([this](agent::AgentLink& link) {
+      const Roster& roster = node_.roster();
+      on_new_agent();
       const auto nodes_here = std::ranges::count(roster.view().members, roster.machine(), &Member::machine);
-      link.send(files::ShareMounts{declared, nodes_here > 1});
+      link.send(
+          files::ShareMounts{declarations_for(link.job()), nodes_here > 1, agents_.covered_for(link.job())});
+      std::erase_if(greeted_, [](const auto& earlier) { return earlier.expired(); });
+      greeted_.push_back(link.weak_from_this());
     });
+  if (!config.heeds_ties)
+    stream_locks_.emplace(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(),
+                          files_);
+  if (config.heeds_ties) {
+    agents_.covered_for = std::bind_front(&ties::Homeward::covered_for, &locality_->homeward());
+    keep_disks_through_drains(node_, ledger_, locality_->homeward());
+  }
   ledger_.on_leader_lost(
       [this](JobId job) { farm_.events().tell_of_leaders_end(job, no_node, Status::node_failure()); });
   ledger_.on_orphans_lost([this](JobId job, NodeId node) { farm_.events().tell_of_loss({}, job, node); });
+  likeness_.comparer().log().on_state = [this](JobId job, ModelLogState state) {
+    ledger_.amend({.id = job, .model_log = state});
+  };
   programs_.hooks().likeness = &likeness_;
   programs_.allow_cutting(config.reconnects);
   programs_.name_cluster(config.name_of_cluster);
@@ -97,16 +120,32 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   }
   node_.room().name_devices(config.devices);
   node_.room().hooks().are_programs_held_up = [this](JobId job) { return agents_.permits().is_in_line(job); };
-  directory_.remark(config.remark);
-  if (config.is_single_machine) keep_own_tmp();
-  if (!config.history.empty()) clients_.history().write_in(pen_, scratch_around_history(config));
+  if (config.heeds_ties) node_.room().hooks().flush = std::bind_front(&files::MountFlushes::flush, &flushes_);
+  if (config.heeds_ties)
+    add_listener(programs_.hooks().leaving, std::bind_front(&KilledWrites::on_leaving, &killed_writes_));
+  if (config.heeds_ties)
+    keepers_.hooks().ending = std::bind_front(&KilledWrites::on_leaving, &killed_writes_);
+  node_.room().kept_holds().await_last_attempt = std::bind_front(await_last_attempt, std::ref(ledger_));
+  keepers_.hooks().started = [this] { on_new_agent(); };
+  clients_.jobs().awaits_writes = std::bind_front(&KilledWrites::hold_back_successor, &killed_writes_);
+  clients_.jobs().find_killed_job = std::bind_front(&KilledWrites::find_obstacle, &killed_writes_);
+  killed_writes_.directory_of = [](const JobRecord& job) {
+    const std::optional<JobPlan> plan = decode_stored_plan(job.plan);
+    return plan ? std::optional(plan->request.launch.directory) : std::nullopt;
+  };
+  clients_.jobs().forget_killed_job = std::bind_front(&KilledWrites::forget, &killed_writes_);
+  farm_.answer_for(folders);
+  farm_.edit_records_by(std::bind_front(&MembershipThread::edit_record, &membership));
+  if (!config.history.empty()) {
+    clients_.history().write_in(pen_, [&folders] {
+      folders.review();
+      return folders.can_write_history();
+    });
+  }
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need, config.farm);
   clients_.jobs().check_rights(config.access);
-  clients_.jobs().await_mounts(likeness_.farms_mounts(), [this] {
-    return likeness::shared_mount_points(os::read_mounts().value_or(os::Mounts{}), config_.mounts,
-                                         config_.places);
-  });
+  clients_.jobs().on_started = std::bind_front(&NativeHost::note_new_job, &programs_);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.balance().drain().add_duty([this] {
@@ -115,22 +154,28 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   node_.kernel().add_host(HostKind::shell, shell_);
 }
 
-void Services::keep_own_tmp() {
-  likeness_.comparer().keep_own_tmp();
-  const auto look = [this, was_mixed = std::make_shared<bool>()] {
-    const Roster& roster = node_.roster();
-    const bool is_mixed = std::ranges::any_of(roster.view().members, [&](const Member& member) {
-      return member.takes_work && member.machine != roster.machine();
-    });
-    if (std::exchange(*was_mixed, is_mixed) == is_mixed) return;
-    const std::string remark =
-        "it has `single_machine` set, though the farm has several: remove that setting, set `scratch`, and "
-        "restart it";
-    if (is_mixed) spdlog::warn("{}", remark);
-    directory_.remark(is_mixed ? remark : "");
-  };
-  node_.roster().on_change([look](const ViewChange&) { look(); });
-  look();
+mounts::Declarations Services::declarations_for(const Job& job) {
+  const Roster& roster = node_.roster();
+  return folders_.declarations(roster.find(roster.node_on(job.home, 0)), job.has_jury);
+}
+
+void Services::follow_folders() {
+  const ViewNumber view = node_.roster().view().number;
+  if (view == 0) return;
+  for (const auto& [key, value] : folders_.news())
+    membership_.set_setting(std::string(folder_prefix) + key, value, view);
+  // `vp nodes` says whether this node takes work only once the farm acts on that.
+  const bool is_heeded =
+      node_.roster().find(node_.roster().here())->takes_work == (folders_.proof() != FolderProof::none);
+  if (is_heeded && std::exchange(remark_, folders_.remark()) != folders_.remark())
+    node_.submit([this] { directory_.remark(remark_); });
+  if (std::exchange(folders_revision_, folders_.revision()) == folders_.revision()) return;
+  node_.submit([this] {
+    for (const auto& greeted : greeted_) {
+      if (const auto link = greeted.lock())
+        link->send(files::ShareFolders{declarations_for(link->job()).shared});
+    }
+  });
 }
 
 Services::~Services() { node_.kernel().destroy_pprocs(); }
@@ -138,23 +183,20 @@ Services::~Services() { node_.kernel().destroy_pprocs(); }
 void Services::extend_lease(Instant end) {
   agent_reports_.look_for_stalls(std::chrono::steady_clock::now());
   agents_.renew_lease(end.time_since_epoch());
+  keepers_.renew_lease(end.time_since_epoch());
 }
 
 void Services::look_at_mounts() {
   if (!config_.heeds_ties || !mount_changes_.take()) return;
-  OrErrno<os::Mounts> all = os::read_mounts();
+  const OrErrno<os::Mounts> all = os::read_mounts();
   if (!all) {
     mount_changes_ = {};  // So that it is tried again.
     return;
   }
   const auto keeps_pages = [this](const mounts::Mount& mount) {
-    return mounts::judge(mount, config_.mounts).keeps_pages;
+    return mounts::judge_as_counted(mount, config_.mounts).keeps_pages;
   };
   if (std::ranges::any_of(*all, keeps_pages)) agents_.keep_spawner();
-  node_.submit([this, all = std::move(*all)] {
-    likeness_.farms_mounts().note_own(all,
-                                      likeness::shared_mount_points(all, config_.mounts, config_.places));
-  });
 }
 
 Load Services::heartbeat(const LoadHints& hints) {

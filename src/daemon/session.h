@@ -12,6 +12,7 @@
 #include "base/memory_account.h"
 #include "base/timers.h"
 #include "client/protocol.h"
+#include "daemon/admission.h"
 #include "vproc/types.h"
 
 namespace vproc {
@@ -66,6 +67,9 @@ class Session : public std::enable_shared_from_this<Session> {
   bool was_aborted = false;      // This machine ended its connection, and not the client.
   std::optional<JobId> own_job;  // The last that it was attached to.
   Uid owner_of_own_job{};
+  bool own_job_may_overlap = false;           // Other attempts of it may be running too.
+  std::optional<std::uint32_t> ticket_stamp;  // Of a client that came by a ticket.
+  InJob in_job = InJob::no;
   bool may_have_passport = false;
   bool has_passport = false;  // From this node.
   // Gives the frame with a ticket for that job and token. Null for a client that may have no ticket.

@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-vproc_library(etcd USES vproc_membership OpenSSL::SSL nghttp2 Threads::Threads)
+vproc_library(etcd USES vproc_membership OpenSSL::SSL libnghttp2.a Threads::Threads)

@@ -16,7 +16,7 @@ enum class Compare : Tag { target = 2, key = 3, create_revision = 5, value = 7 }
 enum class RequestOp : Tag { put = 2, delete_range = 3 };
 enum class WriteRequest : Tag { key = 1, value = 2 };  // PutRequest and DeleteRangeRequest.
 enum class Response : Tag { header = 1 };              // Any of them.
-enum class ResponseHeader : Tag { member_id = 2, revision = 3, raft_term = 4 };
+enum class ResponseHeader : Tag { cluster_id = 1, member_id = 2, revision = 3, raft_term = 4 };
 enum class RangeResponse : Tag { kvs = 2, more = 3 };
 enum class KeyValue : Tag { key = 1, value = 5 };
 enum class TxnResponse : Tag { succeeded = 2 };
@@ -133,6 +133,11 @@ std::optional<Store::Page> parse_range(const std::string& root, std::string_view
 std::optional<std::uint64_t> parse_revision(std::string_view body) {
   return parse_answer<std::uint64_t>(
       body, [](std::string_view header) { return number_in(header, ResponseHeader::revision); });
+}
+
+std::optional<std::uint64_t> parse_cluster(std::string_view body) {
+  return parse_answer<std::uint64_t>(
+      body, [](std::string_view header) { return number_in(header, ResponseHeader::cluster_id); });
 }
 
 std::optional<Commit> parse_transaction(std::string_view body) {

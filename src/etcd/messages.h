@@ -34,6 +34,7 @@ std::optional<Store::Page> parse_range(const std::string& root, std::string_view
 std::optional<std::uint64_t> parse_revision(std::string_view body);
 std::optional<Commit> parse_transaction(std::string_view body);
 std::optional<std::vector<Seat>> parse_member_list(std::string_view body);
+std::optional<std::uint64_t> parse_cluster(std::string_view body);  // The ID in any answer's header.
 // The term in which the member that gave this status leads. Empty if it does not.
 std::optional<std::uint64_t> parse_leadership(std::string_view body);
 

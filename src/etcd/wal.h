@@ -3,10 +3,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <set>
-#include <string>
-#include <tl/expected.hpp>
-#include <vector>
 
 namespace vproc::etcd {
 
@@ -25,28 +21,13 @@ struct LogEnd {
   std::filesystem::path file;  // The newest.
   bool has_snapshot = false;   // In that file.
   std::uint64_t cluster = 0;
-  bool is_damaged = false;  // That file goes on, with a record that is not whole.
 
-  // By `etcdctl snapshot restore`, with no leader since: the first is elected in term 2.
+  // The first leader of a new or restored cluster is elected in term 2.
+  bool is_unused() const { return !has_snapshot && position.term <= 1; }
   bool is_just_restored() const { return has_snapshot && position.term == 1; }
 };
 
 // A record that is torn or damaged ends its file.
 LogEnd read_log_end(const std::filesystem::path& data_folder);
-
-// The IDs of all the members, present or removed, that its log and its snapshots tell of.
-std::set<std::uint64_t> read_known_members(const std::filesystem::path& data_folder);
-
-struct Voter {
-  std::uint64_t id = 0;
-  std::string peer_url;
-};
-
-// The members that vote as of the end of its log. Those that the log itself adds come last, in its order.
-std::vector<Voter> read_voters(const std::filesystem::path& data_folder);
-
-// Replaces a member's data with a log under those IDs that has no entry.
-tl::expected<void, std::string> write_empty_log(const std::filesystem::path& data_folder,
-                                                std::uint64_t cluster, std::uint64_t member);
 
 }  // namespace vproc::etcd

@@ -1,1 +1,1 @@
-vproc_library(files USES vproc_agent vproc_likeness vproc_mounts vproc_streams Threads::Threads xxhash)
+vproc_library(files USES vproc_agent vproc_likeness vproc_mounts vproc_streams Threads::Threads libxxhash.a)

@@ -5,7 +5,6 @@
 #include <fmt/core.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
-#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -17,9 +16,11 @@
 #include <filesystem>
 
 #include "files/folder_name.h"
+#include "files/own_mounts.h"
 #include "files/present_path.h"
 #include "files/sight.h"
 #include "files/walk.h"
+#include "os/file_handle.h"
 #include "os/mountinfo.h"
 
 namespace vproc::files {
@@ -27,25 +28,16 @@ namespace {
 
 namespace fs = std::filesystem;
 using Identity = WorkingFolder::Identity;
+using os::digest;
+using os::digest_of_handle;
 
 constexpr int folder_flags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 // A file server gives every machine the same numbers for its inodes, and each machine another for the device.
 constexpr std::uint64_t on_file_server = 1;
 constexpr int most_neighbours = 2000;  // That one search looks into.
 
-std::uint64_t digest(std::string_view bytes) {  // FNV-1a, which is the same in every build.
-  std::uint64_t hash = 0xcbf29ce484222325;
-  for (const unsigned char byte : bytes) hash = (hash ^ byte) * 0x100000001b3;
-  return hash;
-}
-
-std::uint64_t digest_of_handle(int fd) {
-  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> space{};
-  auto* handle = reinterpret_cast<file_handle*>(space.data());
-  handle->handle_bytes = MAX_HANDLE_SZ;
-  int mount = 0;
-  if (name_to_handle_at(fd, "", handle, &mount, AT_EMPTY_PATH) != 0) return 0;
-  return digest({space.data(), space.size()});
+std::shared_ptr<const os::Mounts> mounts_or_none() {
+  return own_mounts().value_or(std::make_shared<const os::Mounts>());
 }
 
 // A FUSE program either passes on its server's numbers for inodes, or counts them afresh for each mount, from
@@ -54,7 +46,8 @@ std::uint64_t volume_on_fuse(std::uint64_t mount) {
   constexpr std::array<std::string_view, 3> numbered_by_server{"fuse.glusterfs", "fuse.ceph-fuse",
                                                                "fuse.juicefs"};
   constexpr std::array<std::uint64_t, 5> tops_of_any_disk{0, 1, 2, 128, 256};
-  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
+  const auto held = mounts_or_none();
+  const os::Mounts& all = *held;
   const auto fuse = std::ranges::find(all, mount, &mounts::Mount::id);
   if (fuse == all.end()) return 0;
   if (std::ranges::count(numbered_by_server, fuse->type) != 0) return digest(fuse->type);
@@ -165,40 +158,47 @@ OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
   return tl::unexpected(error);
 }
 
+std::map<std::string, std::string> known_markers;
+
 }  // namespace
 
+void know_markers(std::map<std::string, std::string> markers) { known_markers = std::move(markers); }
+
+// It goes by the device, so that a bind mount's files have the same names.
+std::string marker_of_volume(std::string_view path) {
+  if (known_markers.empty()) return {};
+  const auto held = mounts_or_none();
+  const os::Mounts& all = *held;
+  const mounts::Mount* own = mounts::mount_holding(path, all);
+  for (const auto& [folder, marker] : known_markers) {
+    const mounts::Mount* mount = mounts::mount_holding(folder, all);
+    if (own != nullptr && own->is_served() && mount != nullptr && mount->device == own->device) return marker;
+  }
+  return {};
+}
+
 LogName name_log(std::string_view path, std::uint64_t inode, const Identity& identity) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
+  const auto all = mounts_or_none();
   std::size_t longest = 0;
   std::string type;
-  std::array<char, PATH_MAX> space{};
-  for (mntent mount{}; mounts && getmntent_r(mounts.get(), &mount, space.data(), space.size()) != nullptr;) {
-    const std::string_view top = mount.mnt_dir;
+  for (const mounts::Mount& mount : *all) {
+    const std::string_view top = mount.path;
     if (top.size() < longest || !path.starts_with(top) || !path.substr(top.size()).starts_with('/')) continue;
     longest = top.size();
-    type = mount.mnt_type;
+    type = mount.type;
   }
-  // Nothing tells whether two mounts of one FUSE program have the same files. To share a keeper loses no
+  // Only markers tell whether two mounts of one FUSE program have the same files. To share a keeper loses no
   // line.
-  const std::uint64_t birth = type.starts_with("fuse") ? digest(type)
+  const std::uint64_t birth = type.starts_with("fuse") ? digest(type + marker_of_volume(path))
                               : identity.volume != 0
                                   ? digest(fmt::format("{} {}", identity.volume, identity.birth))
                                   : 0;
-  LogName name{inode, digest(path.substr(0, longest)), birth};
-  if (mounts::Mount{.type = type}.is_served()) return name;
-  std::size_t end = longest;
-  for (std::uint64_t& top : name.exports) {
-    end = path.find('/', end + 1);
-    if (end == path.npos) break;
-    top = digest(path.substr(0, end));
-  }
-  return name;
+  return {inode, digest(path.substr(0, longest)), birth, digest(path)};
 }
 
 // With a final slash, the top of a mount counts as on that mount.
 FileNumber number_file(const std::string& path, std::uint64_t inode) {
-  const LogName name = name_log(path + "/", inode, {});
-  return {name.mount, inode, name.exports};
+  return {name_log(path + "/", inode, {}).mount, inode};
 }
 
 WorkingFolder::Identity identity_of_file(int fd) { return identity_of_folder(fd); }

@@ -15,6 +15,9 @@ OrErrno<WorkingFolder> identify_folder(int start, const char* path);
 WorkingFolder::Identity identity_of_file(int fd);
 std::uint64_t birth_of(int fd);  // That part of it.
 // `path` has no links in it.
+// An agent calls this before it names a file. See Declarations::markers.
+void know_markers(std::map<std::string, std::string> markers);
+std::string marker_of_volume(std::string_view path);  // Empty if no declared folder is on that file system.
 LogName name_log(std::string_view path, std::uint64_t inode, const WorkingFolder::Identity& identity);
 FileNumber number_file(const std::string& path, std::uint64_t inode);
 

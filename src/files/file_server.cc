@@ -6,8 +6,12 @@
 #include <boost/asio/post.hpp>
 
 #include "base/callbacks.h"
+#include "files/anchor.h"
+#include "files/checkpoints.h"
 #include "files/folder_name.h"
-#include "files/receipts.h"
+#include "files/folders.h"
+#include "files/log_files.h"
+#include "files/own_mounts.h"
 #include "ties/places.h"
 
 namespace vproc::files {
@@ -26,7 +30,7 @@ local::TestLock* lock_test_in(PathRequest& request) {
 
 OrErrno<std::shared_ptr<Descriptor>> perform(const Open& open) { return open.perform(); }
 
-// For an operation that has no one route. Those of files/receipts.h walk their paths themselves.
+// For an operation that has no one route. Those of receipts.h and checkpoints.h walk their paths themselves.
 OrErrno<std::shared_ptr<Descriptor>> perform_unwalked(SharedPaths*, const Open& open) {
   return perform(open);
 }
@@ -35,8 +39,12 @@ OrErrno<std::string> perform_unwalked(SharedPaths* shared, const PathOperation& 
   const local::Request* request = tend != nullptr ? &tend->request : nullptr;
   const auto encoded = [](const local::Reply& reply) { return encode(reply); };
   if (const auto* stamp = std::get_if<local::Stamp>(request)) return take_stamps(*stamp, shared).map(encoded);
-  if (const auto* run = std::get_if<local::StampRun>(request)) return stamp_run(*run, shared).map(encoded);
   if (const auto* file = std::get_if<local::Unlink>(request)) return unlink_file(*file, shared).map(encoded);
+  if (const auto* log = std::get_if<local::ReadLog>(request)) return read_log(*log, shared).map(encoded);
+  if (const auto* folder = std::get_if<local::Checkpoint>(request))
+    return tend_checkpoint(*folder, shared).map(encoded);
+  if (const auto* folder = std::get_if<local::ProvideFolder>(request))
+    return provide_folder(*folder, shared).map(encoded);
   return perform(operation);
 }
 
@@ -50,6 +58,12 @@ OrErrno<std::string> perform_walked(const Reached&, const PathOperation& operati
 
 bool is_listing(const Open& /*open*/) { return false; }
 bool is_listing(const PathOperation& operation) { return std::holds_alternative<List>(operation); }
+
+bool asks_to_run(const Open& /*open*/) { return false; }
+bool asks_to_run(const PathOperation& operation) {
+  const auto* access = std::get_if<Access>(&operation);
+  return access != nullptr && access->mode == X_OK;
+}
 
 bool gives_path(const Open& /*open*/) { return false; }
 bool gives_path(const PathOperation& operation) {
@@ -65,8 +79,10 @@ auto walk_and_perform(SharedPaths* shared, Anchor* anchor, const std::string& to
     for (std::string& path : anchor->paths_to_try()) std::ignore = walk(*shared, {.path = std::move(path)});
   }
   const auto work = [&]() -> decltype(perform(operation)) {
-    const std::optional<Route> route = shared != nullptr ? route_of(operation) : std::nullopt;
+    std::optional<Route> route = shared != nullptr ? route_of(operation) : std::nullopt;
     if (!route) return perform_unwalked(shared, operation);
+    // Its interpreter or loader may be in a local place, and only a shell can still go there.
+    if (!shared->covered.empty() && asks_to_run(operation)) route->aim = Route::Aim::run;
     if (route->folder != AT_FDCWD && gives_path(operation)) {
       if (const auto renewed = renew_name(*shared, route->folder); !renewed)
         return tl::unexpected(renewed.error());
@@ -76,6 +92,21 @@ auto walk_and_perform(SharedPaths* shared, Anchor* anchor, const std::string& to
     });
   };
   return perform_from(anchor, work, top);
+}
+
+// Whether it only looks at something on the machine's own disk, as most of the search for a command does. To
+// hand that to a thread would take longer than to wait for it.
+bool is_brief(SharedPaths& shared, const PathOperation& operation) {
+  constexpr std::uint64_t longest_brief_load = 4 << 10;
+  const auto* load = std::get_if<Load>(&operation);
+  const bool only_looks = std::holds_alternative<Stat>(operation) ||
+                          std::holds_alternative<Access>(operation) ||
+                          (load != nullptr && load->limit <= longest_brief_load);
+  const std::optional<Route> route =
+      only_looks && shared.covered.empty() ? route_of(operation) : std::nullopt;
+  if (!route) return false;
+  const OrErrno<Reached> reached = walk_at_once(shared, *route);
+  return reached && reached->is_prompt && !reached->has_passed_proc && !mounts::is_kernels(reached->path);
 }
 
 // Our own writes are flushed as they are made.
@@ -95,8 +126,11 @@ agent::PromptCalls::Lock pipe_lock(int fd) {
 }
 
 FileServer::FileServer(agent::Agent& agent, os::SharedWords dropped) : agent_(agent), dropped_(dropped) {
+  if (agent.is_fenced()) keep_own_mounts();
   agent::Channel& channel = agent.channel();
   channel.on_urgent<ShareMounts>(std::bind_front(&FileServer::share_mounts, this));
+  channel.on_urgent<ShareFolders>(
+      [this](ShareFolders news) { shared_->mounts().share(std::move(news.points)); });
   channel.on<PathRequest>([this](PathRequest request) {
     const local::TestLock* test = lock_test_in(request);
     if (test != nullptr && test->asks_only_agent)
@@ -106,6 +140,9 @@ FileServer::FileServer(agent::Agent& agent, os::SharedWords dropped) : agent_(ag
       const OrErrno<std::string> found = anchor_for(*request.start)->present_path();
       return answer(request.id, found.map([](const std::string& present) { return encode(present); }));
     }
+    if (shared_ != nullptr && !request.start && recent_closes_.empty() &&
+        is_brief(*shared_, request.operation))
+      return answer(request.id, perform(request.operation));
     run_on_path(request.id, path, request.start, std::move(request.operation),
                 [this, id = request.id](const OrErrno<std::string>& result, bool is_wanted) {
                   if (is_wanted) answer(id, result);
@@ -126,8 +163,10 @@ void FileServer::share_mounts(ShareMounts message) {
       agent.channel().send(refusal);
     });
   };
+  know_markers(message.declared.markers);
   shared_ =
       std::make_shared<SharedPaths>(std::move(message.declared), agent_.job().tmpdir, dropped_, tell_daemon);
+  shared_->covered = std::move(message.covered);
   has_neighbours_ = message.has_neighbours;
   agent_.channel().set_herald([shared = shared_] { shared->begin_epoch(); });
 }

@@ -82,6 +82,11 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
     footing.lacks_interpreter = bytes && bytes->starts_with("#!");
     if (!footing.lacks_interpreter) break;
     const std::vector<std::string> words = interpreter_and_options(*bytes);
+    // With no PATH to go by, what `env` finds is compared as it is executed.
+    if (!words.empty() && words.front().find('/') == std::string::npos && question.search_path.empty()) {
+      footing.lacks_interpreter = false;
+      break;
+    }
     next = words.empty() ? "" : search(folder, words.front(), question.search_path);
   }
   return footing;

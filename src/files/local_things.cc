@@ -9,10 +9,12 @@
 #include <filesystem>
 
 #include "base/callbacks.h"
+#include "files/checkpoints.h"
+#include "files/folders.h"
 #include "files/kernel_things.h"
 #include "files/links.h"
+#include "files/log_files.h"
 #include "files/operations.h"
-#include "files/receipts.h"
 #include "files/tmpdir.h"
 #include "os/own_folder.h"
 
@@ -263,8 +265,12 @@ Outcome carry_out(const local::Remove& removal) {
 
 Outcome carry_out(const local::Stamp& stamp) { return take_stamps(stamp, nullptr); }
 Outcome carry_out(const local::MakeReceipt& receipt) { return make_receipt(receipt); }
-Outcome carry_out(const local::StampRun& run) { return stamp_run(run, nullptr); }
 Outcome carry_out(const local::Unlink& file) { return unlink_file(file, nullptr); }
+Outcome carry_out(const local::ProvideFolder& folder) { return provide_folder(folder, nullptr); }
+Outcome carry_out(const local::AppendToLog& request) { return append_to_log(request); }
+Outcome carry_out(const local::ReadLog& request) { return read_log(request, nullptr); }
+Outcome carry_out(const local::Claim& claim) { return make_claim(claim); }
+Outcome carry_out(const local::Checkpoint& folder) { return tend_checkpoint(folder, nullptr); }
 
 }  // namespace
 

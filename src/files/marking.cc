@@ -13,6 +13,7 @@
 #include <climits>
 
 #include "files/digests.h"
+#include "files/links.h"
 #include "files/sight.h"
 #include "os/fd.h"
 #include "os/mountinfo.h"
@@ -82,6 +83,14 @@ Mark mark_of_folder(Place place, Facet facet) {
   return *is_whole && !(facet == Facet::disk && may_have_link) ? mark_from({S_IFDIR, names}) : no_mark;
 }
 
+Mark digest_of_listing(const Item& item, Place place) {
+  std::uint64_t names = 0;
+  const auto add = [&](std::string_view name, int) {
+    if (!likeness::may_be_lacking(item.path + '/' + std::string(name))) names += digest_of(name);
+  };
+  return list(place, most_names, add) == true ? names : no_mark;
+}
+
 Mark mark_of_thing(const Item& item, Place place, const struct statx& thing) {
   const std::uint64_t type = thing.stx_mode & S_IFMT;
   if (item.facet == Facet::bytes) {
@@ -90,6 +99,7 @@ Mark mark_of_thing(const Item& item, Place place, const struct statx& thing) {
     return thing.stx_size > likeness::largest_digested ? no_mark
                                                        : digest_of_file(item.path).value_or(no_mark);
   }
+  if (item.facet == Facet::listing) return digest_of_listing(item, place);
   if (type == S_IFDIR) return mark_of_folder(place, item.facet);
   if (type == S_IFLNK) {
     std::array<char, PATH_MAX> text;
@@ -125,6 +135,12 @@ class Stocktaker {
     } else if (before == 0 || before != line.version || line.mark == no_mark) {
       line.mark = mark_of_thing(line.item, *place, *thing);
     }
+  }
+
+  void prepare_for_log(Line& line, std::int64_t since_ns) {
+    const OrErrno<struct statx> thing = place_of(line.item).and_then(status_at);
+    if (thing && may_be_jobs_change(line.item.path, *thing, since_ns)) line.mark = no_mark;
+    if (thing && S_ISLNK(thing->stx_mode)) line.link_text = text_of_link(line.item.path);
   }
 
   std::vector<Line> neighbours_of(const Item& item, std::size_t most) {
@@ -185,7 +201,10 @@ OrErrno<std::vector<Line>> TakeStock::perform() const {
   return os::read_mounts().map([this](const os::Mounts& all) {
     Stocktaker taker(all);
     std::vector<Line> lines = order.lines;
-    for (Line& line : lines) taker.renew(line);
+    for (Line& line : lines) {
+      taker.renew(line);
+      if (order.log_since_ns != 0) taker.prepare_for_log(line, order.log_since_ns);
+    }
     if (order.neighbours != 0)
       std::ranges::move(taker.neighbours_of(order.newcomer, order.neighbours), std::back_inserter(lines));
     return lines;

@@ -4,6 +4,7 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "os/mountinfo.h"
 
@@ -16,7 +17,32 @@ std::string in_proc(pid_t thread, std::string_view name) {
 
 void MountTable::forget_if_changed() {
   const std::scoped_lock lock(mutex_);
-  if (changes_.take()) by_id_.clear();
+  if (!changes_.take()) return;
+  by_id_.clear();
+  if (points_.empty()) return bare_.clear();
+  const OrErrno<os::Mounts> all = os::read_mounts();
+  if (all) bare_ = mounts::bare_folders(points_, *all);
+  if (!all) changes_ = {};  // So that it is tried again.
+}
+
+void MountTable::share(std::map<std::string, std::string> points) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(points_, std::move(points)) != points_) changes_ = {};
+}
+
+bool MountTable::has_bare_folder() {
+  if (const std::scoped_lock lock(mutex_); points_.empty()) return false;
+  forget_if_changed();
+  const std::scoped_lock lock(mutex_);
+  return !bare_.empty();
+}
+
+std::optional<mounts::Verdict> MountTable::verdict_if_bare(std::string_view path, bool only_looks) {
+  const std::scoped_lock lock(mutex_);
+  const auto folder = std::ranges::find_if(bare_, std::bind_front(mounts::is_at_or_below, path));
+  if (folder == bare_.end() || (only_looks && *folder == path)) return std::nullopt;
+  return mounts::Verdict{mounts::Coherence::refused,
+                         fmt::format("a machine lacks the shared folder {}: mount it there", *folder)};
 }
 
 OrErrno<mounts::Verdict> MountTable::verdict_on(const struct statx& thing, pid_t viewer) {

@@ -19,6 +19,7 @@
 
 #include "base/callbacks.h"
 #include "files/acting_as.h"
+#include "files/own_umask.h"
 #include "files/present_path.h"
 #include "files/same_file.h"
 #include "mounts/mount.h"
@@ -67,24 +68,6 @@ struct At {
   }
   int folder = AT_FDCWD;
   std::string path;
-};
-
-// The kernel applies the umask, since only it knows whether a default ACL overrides that. A umask is shared
-// by threads unless they part.
-class OwnUmask {
- public:
-  explicit OwnUmask(mode_t mask) {
-    thread_local const bool has_parted = unshare(CLONE_FS) == 0;
-    if (has_parted && mask != 0) before_ = umask(mask);
-  }
-  OwnUmask(const OwnUmask&) = delete;
-  ~OwnUmask() {
-    if (before_) umask(*before_);
-  }
-  bool is_in_force() const { return before_.has_value(); }
-
- private:
-  std::optional<mode_t> before_;
 };
 
 bool holds_lock(int fd) {
@@ -433,6 +416,7 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       if (capacity < 0) return last_error();
       return encode(static_cast<std::uint32_t>(file.pipe_room().is_widened() ? capacity / 2 : capacity));
     }
+    case FileCall::Kind::pipe_room: return encode(static_cast<std::uint32_t>(sure_room_in(fd)));
     case FileCall::Kind::open_anew: break;
     case FileCall::Kind::may_close_unseen:
     case FileCall::Kind::take_appends: return "";

@@ -56,9 +56,12 @@ std::chrono::milliseconds PipeRoom::next_look() {
   return std::chrono::milliseconds(fruitless_looks_);
 }
 
+std::size_t sure_room_in(int fd) { return room_in(fd, fcntl(fd, F_GETPIPE_SZ) / 2 - PIPE_BUF); }
+
 bool is_well_filled(int write_end) {
   pollfd room{.fd = write_end, .events = POLLOUT};
-  return poll(&room, 1, 0) == 0 || room.revents != POLLOUT || room_in(write_end, usual_capacity) < PIPE_BUF;
+  if (poll(&room, 1, 0) == 0 || room.revents != POLLOUT) return true;
+  return sure_room_in(write_end) == 0 && room_in(write_end, usual_capacity) < PIPE_BUF;
 }
 
 }  // namespace vproc::files

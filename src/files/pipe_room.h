@@ -28,7 +28,9 @@ class PipeRoom {
   std::atomic<int> fruitless_looks_ = 0;
 };
 
-// Whether the pipe is full, or holds as much as a full one of the usual size.
+// What the pipe would still take if each of its pages were left half empty.
+std::size_t sure_room_in(int fd);
+// Whether the pipe is full, or has no sure room and holds as much as a full one of the usual size.
 bool is_well_filled(int write_end);
 
 }  // namespace vproc::files

@@ -11,7 +11,13 @@ using CallId = std::uint64_t;
 // An agent's first message, if its cluster may have several machines.
 struct ShareMounts {
   mounts::Declarations declared;
-  bool has_neighbours = false;  // Other nodes run on its machine.
+  bool has_neighbours = false;       // Other nodes run on its machine.
+  std::vector<std::string> covered;  // The local places, unless this is the job's home.
+};
+
+// Replaces Declarations::shared.
+struct ShareFolders {
+  std::map<std::string, std::string> points;
 };
 
 // A process has tried to use a mount that cannot be made exact.

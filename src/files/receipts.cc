@@ -10,14 +10,12 @@
 #include <chrono>
 #include <filesystem>
 #include <fstream>
-#include <set>
 #include <thread>
 
 #include "files/operations.h"
 #include "files/tmpdir.h"
 #include "os/fd.h"
 #include "os/own_folder.h"
-#include "streams/receipt.h"
 
 namespace vproc::files {
 namespace {
@@ -26,7 +24,6 @@ namespace fs = std::filesystem;
 using Purpose = local::Stamp::Purpose;
 
 constexpr std::size_t most_files = 1'000'000;
-constexpr std::size_t most_foreign_files = 1024;
 constexpr std::size_t deepest_folder = 64;
 constexpr Duration fine_tick = 11ms,
                    coarse_tick = 2s;  // Of Linux's clock for files, and of old file systems'.
@@ -52,32 +49,9 @@ OrErrno<void> sync_at(int folder, const std::string& path, int flags = O_RDONLY,
 
 std::string parent_of(const std::string& path) { return fs::path(path).parent_path() / "."; }
 
-OrErrno<std::set<std::string>> names_in(int start, const std::string& folder) {
-  const OrErrno<os::Fd> opened = open_at(start, folder, O_PATH | O_DIRECTORY);
-  if (!opened) return tl::unexpected(opened.error());
-  std::set<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(fmt::format("/proc/self/fd/{}", opened->get()), error), end;
-       !error && entry != end; entry.increment(error))
-    names.insert(entry->path().filename());
-  if (error) return tl::unexpected(error.value());
-  return names;
-}
-
 std::string digest_of(std::string_view text) {
   const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
-// Empty ones, in this order.
-OrErrno<void> add_files(const fs::path& folder, const std::vector<std::string>& names) {
-  const OrErrno<os::Fd> own = os::enter_own_folder(folder);
-  OrErrno<void> added = own.map([](const os::Fd&) {});
-  for (const std::string& name : names) {
-    added = added.and_then(
-        [&] { return open_at(own->get(), name, O_WRONLY | O_CREAT | O_NOFOLLOW).map([](const os::Fd&) {}); });
-  }
-  return added.and_then([&] { return sync_at(own->get(), "."); });
 }
 
 Duration since_1970(statx_timestamp time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
@@ -86,18 +60,18 @@ Duration tick_of(statx_timestamp time) { return time.tv_nsec == 0 ? coarse_tick 
 class Stamps {
  public:
   Stamps(const local::Stamp& request, SharedPaths* shared, int start)
-      : purpose_(request.purpose), with_links_(request.with_links), shared_(shared), start_(start) {}
+      : purpose_(request.purpose),
+        with_links_(request.with_links),
+        passes_over_special_files_(request.is_of_each),
+        shared_(shared),
+        start_(start) {}
 
-  void pass_over_special_files() { passes_over_special_files_ = true; }
   OrErrno<void> add(const std::string& path);
-  void outwait_tick() const { std::this_thread::sleep_for(tick_); }
+  Duration tick() const { return tick_; }  // To be waited out.
   std::string digest() const {
     return links_.empty() ? digest_of(text_)
                           : digest_of(text_) + local::Stamp::before_links + digest_of(links_);
   }
-  Duration last_change() const { return last_change_; }  // Of a regular file, since 1970.
-  // One for each regular file, which stays the same if that is only renamed or given another mode.
-  const std::vector<std::uint64_t>& contents() const { return contents_; }
 
  private:
   OrErrno<struct statx> status_of(const std::string& path) const;
@@ -107,15 +81,13 @@ class Stamps {
   void note_change(statx_timestamp time);
 
   const Purpose purpose_;
-  const bool with_links_;
-  bool passes_over_special_files_ = false;
+  const bool with_links_, passes_over_special_files_;
   SharedPaths* const shared_;
   const int start_;
   std::string text_, links_;
   std::set<fs::path> tried_as_links_;
-  std::vector<std::uint64_t> contents_;
   std::size_t files_ = 0, depth_ = 0;
-  Duration tick_{}, last_change_{};
+  Duration tick_{};
 };
 
 OrErrno<struct statx> Stamps::status_of(const std::string& path) const {
@@ -129,7 +101,7 @@ OrErrno<struct statx> Stamps::status_of(const std::string& path) const {
 OrErrno<void> Stamps::add(const std::string& path) {
   if (++files_ > most_files || depth_ > deepest_folder) return tl::unexpected(E2BIG);
   OrErrno<struct statx> found = status_of(path);
-  if (!found && found.error() == local::has_no_stamp && passes_over_special_files_) return {};
+  if (!found && found.error() == local::has_no_stamp && passes_over_special_files_ && depth_ != 0) return {};
   // A broken link. Its folder's stamp covers the link itself, and its own changes if it is mended.
   if (!found && depth_ != 0 && (found.error() == ENOENT || found.error() == ENOTDIR)) {
     Writer{text_}(path);
@@ -147,13 +119,6 @@ OrErrno<void> Stamps::add(const std::string& path) {
   note_change(found->stx_ctime);
   if (with_links_ && depth_ == 0) add_links_on(path, *found);
   if (with_links_ && depth_ != 0) add_link(path, *found);
-  if (S_ISREG(found->stx_mode)) {
-    last_change_ = std::max(last_change_, since_1970(found->stx_ctime));
-    const std::array<std::uint64_t, 4> content{found->stx_ino, found->stx_size,
-                                               static_cast<std::uint64_t>(found->stx_mtime.tv_sec),
-                                               found->stx_mtime.tv_nsec};
-    contents_.push_back(XXH3_64bits(content.data(), sizeof content));
-  }
   return S_ISDIR(found->stx_mode) ? add_contents(path) : OrErrno<void>();
 }
 
@@ -198,181 +163,35 @@ void Stamps::note_change(statx_timestamp time) {
   tick_ = std::max(tick_, tick_of(time));
 }
 
-struct Outputs {
-  std::vector<std::uint64_t> files;  // In order, as Stamps::contents.
-  Duration last_change{};
-
-  std::string digest() const { return digest_of(fmt::to_string(fmt::join(files, " "))); }
-};
-
-OrErrno<Outputs> look_at(const local::Stamp& outputs, SharedPaths* shared) {
-  Stamps stamps(outputs, shared, AT_FDCWD);
-  stamps.pass_over_special_files();
-  for (const std::string& output : outputs.files) {
-    const std::string path = fs::path(outputs.path) / output;
-    if (const auto found = fresh_status(shared, AT_FDCWD, path); !found && found.error() == ENOENT) continue;
-    if (const OrErrno<void> added = stamps.add(path); !added) return tl::unexpected(added.error());
-  }
-  stamps.outwait_tick();
-  Outputs present{stamps.contents(), stamps.last_change()};
-  std::ranges::sort(present.files);
-  return present;
-}
-
-// What the file `unfinished` holds, as the words "ATTEMPT =LEFT FOREIGN...".
-struct LastRun {
-  std::uint32_t jobs_attempt = 0;  // 0 if any file may have been foreign.
-  local::Provenance provenance;
-};
-
-fs::path unfinished_of(const local::StampRun& request) {
-  return fs::path(request.path) / local::StampRun::unfinished;
-}
-
-// It is outside the folder of runs, where it would pass for a run.
-fs::path draft_of(const local::StampRun& request) {
-  return fs::path(request.path).parent_path() / (".draft-" + digest_of(request.path + request.run));
-}
-
-LastRun read_last_run(const local::StampRun& request, SharedPaths* shared) {
-  const auto found = fresh_status(shared, AT_FDCWD, unfinished_of(request));
-  if (!found) return {};
-  LastRun last{request.jobs_attempt - 1, {.foreign = std::vector<std::uint64_t>()}};
-  if (found->stx_size == 0) return last;  // Release 0.3.0 has left it.
-  std::ifstream text(unfinished_of(request));
-  std::string left;
-  if (!(text >> last.jobs_attempt >> left) || last.jobs_attempt == 0) return {};
-  last.provenance.left = left.substr(1);
-  for (std::uint64_t file = 0; text >> file;) last.provenance.foreign->push_back(file);
-  return text.eof() && !text.bad() ? last : LastRun{};
-}
-
-OrErrno<void> write_last_run(const local::StampRun& request, const local::Provenance& provenance) {
-  const std::string text = provenance.foreign
-                               ? fmt::format("{} ={} {}\n", request.jobs_attempt, provenance.left,
-                                             fmt::join(*provenance.foreign, " "))
-                               : "0\n";
-  const fs::path draft = draft_of(request);
-  return sync_at(AT_FDCWD, draft, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, text)
-      .and_then([&]() -> OrErrno<void> {
-        if (rename(draft.c_str(), unfinished_of(request).c_str()) != 0) return tl::unexpected(errno);
-        return sync_at(AT_FDCWD, request.path);
-      });
-}
-
-// By how much the file server's clock is surely ahead of ours, or behind it.
-OrErrno<Duration> lead_of_server(const local::StampRun& request) {
-  const auto now = [] { return Duration(std::chrono::system_clock::now().time_since_epoch()); };
-  const Duration before = now();
-  const auto probe = open_at(AT_FDCWD, draft_of(request), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
-  if (!probe) return tl::unexpected(probe.error());
-  return fresh_status(nullptr, AT_FDCWD, draft_of(request)).map([&](const struct statx& made) {
-    const Duration time = since_1970(made.stx_ctime);
-    return time - std::max(before - tick_of(made.stx_ctime), std::min(time, now()));
-  });
-}
-
-// A run that is cut short together with its job may have no stamps, or early ones. But nothing of that run
-// outlasted its job's attempt.
-bool are_untouched_since(const LastRun& last, const Outputs& present, const local::StampRun& request) {
-  const std::string& left = last.provenance.left;
-  if (!left.empty() && !left.starts_with(left_with_job)) return left == present.digest();
-  const std::uint32_t age = request.jobs_attempt - last.jobs_attempt;
-  if (age != 0 && left == std::string(left_with_job) + present.digest()) return true;
-  if (age == 0 || age > request.earlier_ends_ms.size()) return false;
-  const OrErrno<Duration> lead = lead_of_server(request);
-  return lead && (present.last_change - *lead) / 1ms <= request.earlier_ends_ms[age - 1];
-}
-
-std::vector<std::uint64_t> foreign_among(const Outputs& present, const local::StampRun& request,
-                                         SharedPaths* shared) {
-  if (present.files.empty()) return {};
-  LastRun last;
-  if (request.known) {
-    last = {request.jobs_attempt, *request.known};
-  } else if (!request.path.empty()) {
-    last = read_last_run(request, shared);
-  }
-  if (!last.provenance.foreign || !are_untouched_since(last, present, request)) return present.files;
-  std::vector<std::uint64_t> foreign;
-  std::ranges::set_intersection(present.files, *last.provenance.foreign, std::back_inserter(foreign));
-  return foreign;
-}
-
-// Gives whether the last run was cut short, and no other has ever begun to write these outputs.
-// Invariant: `unfinished` is gone while a run has not been entered, as it may not be on a full disk.
-OrErrno<bool> enter_run(const local::StampRun& request, const local::Provenance& provenance,
-                        SharedPaths* shared) {
-  const auto has_only = [shared](const std::string& folder, const std::set<std::string>& names) {
-    return fresh_status(shared, AT_FDCWD, folder) && names_in(AT_FDCWD, folder) == names;
-  };
-  OrErrno<void> entered = provide_own_folder(fs::path(request.path).parent_path());
-  bool follows_own_run =
-      request.is_attempt && has_only(request.path, {request.run, std::string(local::StampRun::unfinished)});
-  if (request.is_attempt && !follows_own_run) {
-    entered = unlink_file({unfinished_of(request)}, shared)
-                  .and_then([&](const local::Reply&) { return entered; })
-                  .and_then([&] { return add_files(request.path, {request.run}); });
-  }
-  if (request.is_attempt) entered = entered.and_then([&] { return write_last_run(request, provenance); });
-  for (const std::string& writers : request.writers) {
-    entered = entered.and_then([&] { return add_files(writers, {request.run}); });
-    follows_own_run = follows_own_run && has_only(writers, {request.run});
-  }
-  return entered.map([&] { return follows_own_run; });
-}
-
-using Finding = local::StampRun::Finding;
-
-Finding begin_run(const local::StampRun& request, SharedPaths* shared) {
-  local::Provenance provenance;
-  if (request.is_attempt) {
-    if (const OrErrno<Outputs> present = look_at(request.outputs, shared))
-      provenance.foreign = foreign_among(*present, request, shared);
-  }
-  const bool has_foreign = !provenance.foreign || !provenance.foreign->empty();
-  if (provenance.foreign && provenance.foreign->size() > most_foreign_files) provenance.foreign.reset();
-  const bool follows_own_run = request.path.empty() || enter_run(request, provenance, shared).value_or(false);
-  return {follows_own_run && !has_foreign, follows_own_run && has_foreign, std::move(provenance)};
-}
-
-// A run that has ended by itself must stay finished.
-void amend_last_run(const local::StampRun& request, const local::Provenance& provenance,
-                    SharedPaths* shared) {
-  if (request.path.empty() || !fresh_status(shared, AT_FDCWD, unfinished_of(request))) return;
-  // Without stamps from the job's end, the old record is still true.
-  if (write_last_run(request, provenance) || provenance.left.starts_with(left_with_job)) return;
-  std::ignore = unlink_file({unfinished_of(request)}, shared);
-}
-
-// What the request says that the run has left is only recorded. If we look, `may_resume` tells whether any
-// output is there.
-Finding leave_run(const local::StampRun& request, SharedPaths* shared) {
-  local::Provenance provenance = request.known.value_or(local::Provenance{});
-  bool has_any = false;
-  if (provenance.left.empty()) {
-    const OrErrno<Outputs> present = look_at(request.outputs, shared);
-    provenance.left = present.map(&Outputs::digest).value_or("-");
-    has_any = present && !present->files.empty();
-  }
-  amend_last_run(request, provenance, shared);
-  return {.may_resume = has_any, .provenance = std::move(provenance)};
-}
-
-// A parked program knows which files are its own, so it is enough that none has changed.
-Finding go_on_with_run(const local::StampRun& request, SharedPaths* shared) {
-  if (!request.known || look_at(request.outputs, shared).map(&Outputs::digest) != request.known->left)
-    return {};
-  amend_last_run(request, {.foreign = request.known->foreign}, shared);
-  return {.may_resume = true};
+std::string stamp_of_one(const local::Stamp& request, const std::string& file, SharedPaths* shared, int start,
+                         Duration& tick) {
+  Stamps stamps(request, shared, start);
+  const OrErrno<void> added = stamps.add(file);
+  tick = std::max(tick, stamps.tick());
+  if (added) return stamps.digest();
+  const auto found = fresh_status(shared, start, file);
+  const bool is_missing = !found && (found.error() == ENOENT || found.error() == ENOTDIR);
+  return std::string(is_missing ? local::Stamp::missing : local::Stamp::unknown);
 }
 
 }  // namespace
 
+OrErrno<std::set<std::string>> names_in(int start, const std::string& folder) {
+  const OrErrno<os::Fd> opened = open_at(start, folder, O_PATH | O_DIRECTORY);
+  if (!opened) return tl::unexpected(opened.error());
+  std::set<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(fmt::format("/proc/self/fd/{}", opened->get()), error), end;
+       !error && entry != end; entry.increment(error))
+    names.insert(entry->path().filename());
+  if (error) return tl::unexpected(error.value());
+  return names;
+}
+
 // The walk makes sure of the names, and the forced statx of the attributes.
 OrErrno<struct statx> fresh_status(SharedPaths* shared, int folder, const std::string& path) {
   if (shared != nullptr) {
-    if (const auto reached = walk(*shared, {.path = path, .folder = folder}); !reached)
+    if (const auto reached = walk(*shared, {.path = path, .folder = folder, .is_own_look = true}); !reached)
       return tl::unexpected(reached.error());
   }
   struct statx found {};
@@ -386,21 +205,30 @@ OrErrno<local::Reply> take_stamps(const local::Stamp& request, SharedPaths* shar
   if (!route) return tl::unexpected(local::has_no_stamp);
   const OrErrno<os::Fd> start = open_at(route->folder, route->path, O_PATH | O_DIRECTORY);
   if (!start) return tl::unexpected(start.error());
+  if (request.is_of_each) {
+    std::vector<std::string> each;
+    each.reserve(request.files.size());
+    Duration tick{};
+    for (const std::string& file : request.files)
+      each.push_back(stamp_of_one(request, file, shared, start->get(), tick));
+    std::this_thread::sleep_for(tick);
+    return local::Reply{.digest = encode(each)};
+  }
   Stamps stamps(request, shared, start->get());
   for (const std::string& file : request.files) {
     if (const OrErrno<void> added = stamps.add(file); !added) return tl::unexpected(added.error());
   }
-  stamps.outwait_tick();
+  std::this_thread::sleep_for(stamps.tick());
   return local::Reply{.digest = stamps.digest()};
 }
 
-OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt) {
+OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt, int more_flags) {
   const std::string folder = fs::path(receipt.path).parent_path();
   const std::string name = fs::path(receipt.path).filename();
   const OrErrno<os::Fd> own = os::enter_own_folder(folder);
   return own
       .and_then([&](const os::Fd& start) {
-        return sync_at(start.get(), name, O_WRONLY | O_CREAT | O_NOFOLLOW, receipt.text);
+        return sync_at(start.get(), name, O_WRONLY | O_CREAT | O_NOFOLLOW | more_flags, receipt.text);
       })
       .and_then([&] { return sync_at(own->get(), "."); })
       .map([&] {
@@ -409,13 +237,18 @@ OrErrno<local::Reply> make_receipt(const local::MakeReceipt& receipt) {
       });
 }
 
-OrErrno<local::Reply> stamp_run(const local::StampRun& request, SharedPaths* shared) {
-  switch (request.step) {
-    case local::StampRun::Step::begin: return local::Reply{.digest = encode(begin_run(request, shared))};
-    case local::StampRun::Step::leave: return local::Reply{.digest = encode(leave_run(request, shared))};
-    case local::StampRun::Step::go_on: return local::Reply{.digest = encode(go_on_with_run(request, shared))};
-  }
-  return tl::unexpected(EINVAL);
+// A full disk may take the file and not its text. That costs only the answer to a second request.
+OrErrno<local::Reply> make_claim(const local::Claim& claim) {
+  const OrErrno<os::Fd> own = os::enter_own_folder(fs::path(claim.path).parent_path());
+  if (!own) return tl::unexpected(own.error());
+  const std::string name = fs::path(claim.path).filename();
+  const OrErrno<os::Fd> made = open_at(own->get(), name, O_WRONLY | O_CREAT | O_EXCL);
+  if (made) std::ignore = write(made->get(), claim.claimant.data(), claim.claimant.size());
+  if (made || made.error() != EEXIST) return made.map([](const os::Fd&) { return local::Reply{}; });
+  std::string holder;
+  std::ifstream(os::path_through(*own) + '/' + name) >> holder;
+  if (holder.empty() || holder != claim.claimant) return tl::unexpected(EEXIST);
+  return {};
 }
 
 OrErrno<local::Reply> unlink_file(const local::Unlink& request, SharedPaths* shared) {

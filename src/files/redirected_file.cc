@@ -116,6 +116,7 @@ Answer RedirectedFile::append(const streams::NamedLog& log, const streams::Write
   os::Fd anew = reopen(*given_, O_WRONLY | O_APPEND);
   if (!anew) return {.error = errno};
   Descriptor appender(anew.release(), given_->type());
+  has_appended_ = true;
   const Answer appended = perform_on(appender, write);
   const int error = appender.close();
   return error == 0 ? appended : Answer{.error = error};
@@ -159,14 +160,17 @@ void RedirectedFile::note_success(const streams::Operation& operation, std::uint
   std::visit(note, operation);
 }
 
-void RedirectedFile::rewind() {
+// A log keeps what it has. It is known by appends, or by others who write through our own opening.
+bool RedirectedFile::rewind() {
   const int fd = given_->fd();
   struct stat status {};
-  if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || fstat(fd, &status) != 0) return;
-  if (status.st_size != own_.size || lseek(fd, 0, SEEK_CUR) != own_.offset) return;
-  if (ftruncate(fd, start_.size) != 0) return;
+  if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || fstat(fd, &status) != 0) return true;
+  if (lseek(fd, 0, SEEK_CUR) != own_.offset) return true;
+  if (status.st_size != own_.size) return own_.offset == start_.offset || has_appended_;
+  if (ftruncate(fd, start_.size) != 0) return false;
   lseek(fd, start_.offset, SEEK_SET);
   own_ = start_;
+  return true;
 }
 
 }  // namespace vproc::files

@@ -19,7 +19,8 @@ class RedirectedFile {
   streams::Answer perform(const streams::ClientRequest& request);
   bool appends(std::uint32_t opening) const;  // As ClientDevices::appends.
   // For a job that is to run again: takes its output out of the file, if that has had nobody else's since.
-  void rewind();
+  // False if that stays where a reader would take it for the next attempt's.
+  bool rewind();
 
  private:
   // What the job has opened anew. Nothing tells of its close, so it keeps no descriptor of its own.
@@ -41,6 +42,7 @@ class RedirectedFile {
   std::map<int, Descriptor> reopened_;  // By Opening::flags.
   Extent start_;                        // What it had before the job, less what that has cut off.
   Extent own_;
+  bool has_appended_ = false;               // The job has, by the file's name.
   std::optional<std::string> proven_path_;  // By which the job last appended to this very file.
 };
 

@@ -45,6 +45,9 @@ class SharedPaths {
   OrErrno<bool> is_cached(const struct statx& thing, pid_t thread, int fd);
   void refuse(const mounts::Verdict& verdict) const { on_refusal_(verdict.objection); }
 
+  // As in ShareMounts. Set before the first walk.
+  std::vector<std::string> covered;
+
   // For WalkMemo: the calls that may have changed the way to a folder, and whether some process may have
   // another root or other mounts than the agent.
   std::atomic<std::uint64_t> changes_of_shape = 0;

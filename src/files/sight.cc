@@ -1,5 +1,6 @@
 #include "files/sight.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
@@ -11,7 +12,10 @@
 #include <fstream>
 
 #include "files/digests.h"
+#include "files/links.h"
 #include "files/mount_table.h"
+#include "files/own_mounts.h"
+#include "likeness/link_walk.h"
 #include "likeness/marks.h"
 #include "os/mountinfo.h"
 
@@ -39,10 +43,26 @@ OrErrno<void> visit_entries(const std::string& folder, Visit visit) {
   return {};
 }
 
+// A listing would read a thousand names to give the first. A folder that may not be read is not known to be.
+OrErrno<bool> is_empty_folder(const std::string& path) {
+  const os::Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  alignas(dirent64) std::array<char, sizeof(dirent64)> entries{};
+  ssize_t size = -1;
+  while (folder && (size = getdents64(folder.get(), entries.data(), entries.size())) > 0) {
+    for (ssize_t at = 0; at < size;) {
+      const auto& entry = reinterpret_cast<const dirent64&>(entries.at(at));
+      if (const std::string_view name = entry.d_name; name != "." && name != "..") return false;
+      at += entry.d_reclen;
+    }
+  }
+  if (size < 0 && is_no_answer(errno)) return tl::unexpected(errno);
+  return size == 0;
+}
+
 class Sight {
  public:
-  Sight(const likeness::Question& question, os::Mounts mounts)
-      : question_(question), path_(question.file.path), mounts_(std::move(mounts)) {}
+  Sight(const likeness::Question& question, const os::Mounts& mounts)
+      : question_(question), path_(question.file.path), mounts_(mounts) {}
 
   OrErrno<Sighting> run() {
     std::vector<std::size_t> ends{1};  // Of the root, and of each name.
@@ -56,6 +76,7 @@ class Sight {
     }
     if (mount_ == nullptr) return Sighting{};
     seen_.names_left = ends.size() - seen_.inodes.size();
+    if (question_.wants_links) note_links();
     return describe_last().map([this] { return std::move(seen_); });
   }
 
@@ -85,6 +106,15 @@ class Sight {
     seen_.inodes.push_back(found.stx_ino);
     if (!is_askers_bare || mount->is_served()) return true;
     return visit_entries(way, std::bind_front(&Sight::seek_old_entry, this)).map([] { return true; });
+  }
+
+  void note_links() {
+    const bool follows_last = seen_.length < path_.size() || question_.file.follows_last;
+    likeness::walk_links(path_.substr(0, seen_.length), follows_last, [this](const std::string& name) {
+      std::string text = text_of_link(name);
+      if (!text.empty()) seen_.links[name] = text;
+      return text;
+    });
   }
 
   bool seek_old_entry(const fs::path& entry) {
@@ -129,20 +159,21 @@ class Sight {
     const bool is_listed = question_.file.kind == FileUse::Kind::list && seen_.names_left == 0;
     seen_.last.modified_ns = nanoseconds(thing_.stx_ctime);
     seen_.is_mount_top = (thing_.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-    seen_.is_bare = !seen_.is_mount_top && access(way.c_str(), R_OK) == 0;
+    const OrErrno<bool> is_bare = seen_.is_mount_top ? false : is_empty_folder(way);
+    if (!is_bare) return tl::unexpected(is_bare.error());
+    seen_.is_bare = *is_bare;
+    if (!is_listed) return {};
     return visit_entries(way, [&](const fs::path& entry) {
-      seen_.is_bare = false;
-      if (is_listed && !likeness::may_be_lacking(entry.native())) {
-        seen_.last.digest += digest_of(entry.filename().native());
-        ++seen_.entries;
-      }
-      return is_listed;
+      if (likeness::may_be_lacking(entry.native())) return true;
+      seen_.last.digest += digest_of(entry.filename().native());
+      ++seen_.entries;
+      return true;
     });
   }
 
   const likeness::Question& question_;
   const std::string& path_;
-  const os::Mounts mounts_;
+  const os::Mounts& mounts_;
   Sighting seen_;
   // Of the last name that was found.
   const mounts::Mount* mount_ = nullptr;
@@ -172,7 +203,7 @@ const std::string& boot_id() {
 
 OrErrno<Sighting> sight(const likeness::Question& question) {
   const auto attempt = [&] {
-    return os::read_mounts().and_then([&](os::Mounts all) { return Sight(question, std::move(all)).run(); });
+    return own_mounts().and_then([&](const auto& all) { return Sight(question, *all).run(); });
   };
   // Each attempt may make an automounter mount one more.
   constexpr int most_attempts = 8;

@@ -305,9 +305,10 @@ void StandardDevices::rewind_input() {
     std::ignore = seek(state_->device(Channel::input).start, SEEK_SET);
 }
 
-void StandardDevices::rewind_output() {
+bool StandardDevices::rewind_output() {
   const auto& output = state_->device(Channel::output);
-  if (output.file != nullptr && !lead_to_one_place(Channel::output, Channel::error)) output.file->rewind();
+  return output.file == nullptr || lead_to_one_place(Channel::output, Channel::error) ||
+         output.file->rewind();
 }
 
 std::int64_t StandardDevices::written(Channel channel) const { return state_->device(channel).written; }

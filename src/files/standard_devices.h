@@ -32,7 +32,7 @@ class StandardDevices : public ClientDevices {
   // For a job that is to run again. Puts a standard input that is a file back to where it was at first, and
   // takes our output out of a file that has had nothing else since.
   void rewind_input();
-  void rewind_output();
+  bool rewind_output();
   std::int64_t written(Channel channel) const;
   void close_output();  // Any later write there fails with EBADF, and so is reported as lost.
   // For the end of a job. False if other readers of a standard input that is a file have missed lines that

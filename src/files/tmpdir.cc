@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <thread>
 
 #include "base/numbers.h"
 #include "mounts/mount.h"
@@ -72,7 +73,10 @@ bool Tmpdir::is_surely_there() const {
 
 // If the name is another user's, the node that began the job finds that out, and ends the job.
 OrErrno<void> Tmpdir::provide() {
-  if (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST) return tl::unexpected(errno);
+  while (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    if (errno != ENOSPC && errno != EDQUOT) return tl::unexpected(errno);
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
   is_there_ = true;
   return {};
 }

@@ -35,7 +35,7 @@ class Tmpdir {
   // Whether a call on that path must wait for `provide`.
   bool is_awaited_by(std::string_view path) const { return !is_there_ && has(path); }
   bool is_surely_there() const;  // Or the job has none. It never waits for a file server.
-  OrErrno<void> provide();
+  OrErrno<void> provide();       // It waits for as long as `scratch` is full.
   bool has_been_used() const { return is_there_; }
   // Gives another name to a file that is about to lose its last, if it would then be lost to other machines.
   OrErrno<Kept> keep(const std::string& file);

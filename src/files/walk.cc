@@ -12,8 +12,11 @@
 #include <ranges>
 #include <utility>
 
+#include "base/only_at_home.h"
 #include "base/refused_mount.h"
 #include "files/shared_paths.h"
+#include "files/used_mounts.h"
+#include "ties/places.h"
 
 namespace vproc::files {
 namespace {
@@ -57,6 +60,13 @@ class Walk {
     if (may_wait_) wait.emplace(shared_, destination());
     while (progress && !ahead_.empty()) progress = path_ == "/proc" ? leave_proc() : step();
     if (progress && route_.aim != Aim::name) progress = settle();
+    if (const auto bare =
+            shared_.mounts().verdict_if_bare(destination(), progress && route_.aim == Aim::look)) {
+      if (route_.is_own_look) return tl::unexpected(ENOENT);
+      if (!may_wait_) return tl::unexpected(EAGAIN);
+      shared_.refuse(*bare);
+      return tl::unexpected(refused_mount);
+    }
     if (progress && (route_.aim == Aim::load || route_.aim == Aim::run)) progress = settle_pages();
     if (!progress && !is_fault_of_path(progress.error())) return tl::unexpected(progress.error());
     Reached reached{.path = destination(),
@@ -116,7 +126,8 @@ class Walk {
 
   // Through one of the thread's links in /proc.
   OrErrno<void> jump(const std::string& name) {
-    const std::string link = in_proc(route_.thread, name);
+    const std::string link =
+        route_.thread == this_process && name == "root" ? "/" : in_proc(route_.thread, name);
     os::Fd found(open(link.c_str(), O_PATH | O_CLOEXEC));
     const auto thing = found ? glance(found.get()) : tl::unexpected(errno);
     if (!thing) return tl::unexpected(thing.error());
@@ -145,6 +156,8 @@ class Walk {
   OrErrno<void> step() {
     if (const auto settled = settle(); !settled) return settled;
     if (needs_no_refresh_ && std::exchange(may_leap_, false)) leap();
+    if (!shared_.covered.empty() && ties::is_in_any(path_ + '/' + ahead_.back(), shared_.covered))
+      return tl::unexpected(only_at_home);
     auto next = look_up(ahead_.back());
     if (!next && next.error() == EACCES && route_.maker) {
       const ActingAs caller(route_.maker);
@@ -217,6 +230,8 @@ class Walk {
     is_local_ = verdict->coherence == Coherence::local;
     const bool may_change =
         !is_local_ && !is_nameless() && !shared_.mounts().declared().is_unchanging(destination());
+    if (may_change && !ahead_.empty() && S_ISDIR(thing_.stx_mode))
+      note_use_of_mount(makedev(thing_.stx_dev_major, thing_.stx_dev_minor), path_.empty() ? "/" : path_);
     is_cached_ = may_change && verdict->keeps_pages;
     is_on_disk_ = verdict->is_prompt;
     needs_no_refresh_ = !may_change || verdict->coherence == Coherence::exact;
@@ -261,6 +276,7 @@ OrErrno<Reached> walk_with_interpreters(SharedPaths& shared, const Route& route,
   auto reached = one.run();
   if (reached && shared.tmpdir().is_awaited_by(reached->path)) {
     if (!may_wait) return tl::unexpected(EAGAIN);
+    const SharedPaths::Wait wait(shared, reached->path);
     return shared.tmpdir().provide().and_then(
         [&] { return walk_with_interpreters(shared, route, may_wait, depth); });
   }

@@ -34,6 +34,8 @@ struct Route {
   int folder = AT_FDCWD;  // Where a relative path starts.
   bool is_folder_root = false;
   std::optional<Maker> maker;  // A file server may let this user in where it keeps root out.
+  bool is_own_look =
+      false;  // vproc's, which fails no job if a shared folder is bare. It finds nothing there.
 
   std::string link_to_folder() const;  // In the thread's folder of /proc.
 };
@@ -65,8 +67,8 @@ inline int flags_to_open(const Reached& file, int wanted) {
   return appends && file.is_cached && (file.type == 0 || file.type == S_IFREG) ? wanted | O_DSYNC : wanted;
 }
 
-// It fails only if the call must fail too: with `refused_mount`, for a shortage, or as the server did. A path
-// that is merely wrong is left for the call to find so. It may wait for a file server.
+// It fails only if the call must fail too: with `refused_mount` or `only_at_home`, for a shortage, or as the
+// server did. A path that is merely wrong is left for the call to find so. It may wait for a file server.
 OrErrno<Reached> walk(SharedPaths& shared, const Route& route);
 // The same, but it gives EAGAIN rather than wait or refuse.
 OrErrno<Reached> walk_at_once(SharedPaths& shared, const Route& route);

@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <utility>
 
+#include "ties/places.h"
+
 namespace vproc::files {
 namespace {
 
@@ -97,6 +99,7 @@ std::optional<Reached> walk_to_folder(SharedPaths& shared, Route route, std::siz
 }  // namespace
 
 OrErrno<Reached> WalkMemo::walk(SharedPaths& shared, const Route& route) {
+  if (shared.mounts().has_bare_folder()) return walk_at_once(shared, route);
   const std::size_t length = route.path.rfind('/') + 1;
   const std::string_view name = std::string_view(route.path).substr(length);
   if (!is_name(name) || length > longest_folder || route.aim > Route::Aim::open || route.is_folder_root ||
@@ -106,7 +109,9 @@ OrErrno<Reached> WalkMemo::walk(SharedPaths& shared, const Route& route) {
   const std::optional<Start> start = start_of(route);
   const Reached* folder = start ? folder_of(shared, route, *start, length) : nullptr;
   std::optional<Reached> reached = folder != nullptr ? step(*folder, name, route.follows_last) : std::nullopt;
-  if (!reached || shared.tmpdir().is_awaited_by(reached->path)) return walk_at_once(shared, route);
+  if (!reached || shared.tmpdir().is_awaited_by(reached->path) ||
+      ties::is_in_any(reached->path, shared.covered))
+    return walk_at_once(shared, route);
   // Programs outside the job begin no epoch, and the job's own changes are counted before they are made.
   const Reached* found = &*reached;
   for (std::size_t end = length; found != nullptr && found->type == 0;

@@ -45,7 +45,7 @@ struct Reckoning {
     return {job.name,
             progress.counts().begun,
             progress.is_in_doubt || job.has_lost_processes() != false,
-            job.has_notice(witnesses_lost),
+            job.has_notice(witnesses_lost) && !progress.was_stopped_in_order(),
             std::nullopt,
             job.ended};
   }
@@ -100,6 +100,7 @@ struct Inquiry {
   using Place = std::pair<JobId, Attempt::Key>;
   std::uint32_t job = 0;  // 0 for all.
   Place from;
+  bool is_of_roll = false;  // Instead. Each entry's `lasted` says for how long it has been there.
 };
 
 struct Unwritten {

@@ -103,11 +103,15 @@ void Dossiers::on(Incarnation from, const Deposition& deposition) {
     const auto end = ends.find(attempt.process());
     if (end == ends.end()) return;
     hearsay.erase(end->first);
-    if (attempt.is_presumed || attempt.status != end->second->status)
-      page.attempts.push_back(end->second->applied_to(attempt));
+    if (!attempt.is_presumed && attempt.status == end->second->status) return;
+    // We have timed it until its node's verdict, which is now. The parent's clock may differ from that
+    // node's.
+    progress::Testimony::End told = *end->second;
+    told.time = attempt.as_of - (deposition.sent - told.time);
+    page.attempts.push_back(told.applied_to(attempt));
   };
   if (const Dossier* dossier = find(job)) {
-    for (const auto& [key, running] : dossier->running) check(running.attempt);
+    for (const auto& [key, running] : dossier->running) check(running.as_of(timers_.now()));
     for (const auto& [key, ended] : dossier->ended) check(ended.attempt);
     for (const auto& [node, latest] : dossier->last_written) {
       for (const auto& [time, attempt] : latest) check(attempt);
@@ -121,6 +125,8 @@ void Dossiers::on(Incarnation from, const Deposition& deposition) {
 
 // Different nodes' words of one attempt may come in any order.
 void Dossiers::take(Dossier& dossier, Incarnation from, Attempt attempt) {
+  if (attempt.kind == Attempt::Kind::enrolled && !attempt.status) return enrol(dossier, std::move(attempt));
+  dossier.roll.erase(attempt.need.origin);
   const Attempt::Key key = attempt.key();
   if (dossier.has_written({key, attempt.standing()})) return;
   const auto is_behind = [&](const Attempt& known) {
@@ -139,6 +145,15 @@ void Dossiers::take(Dossier& dossier, Incarnation from, Attempt attempt) {
   if (attempt.status) return hold(dossier, std::move(attempt), {});
   const Incarnation host = attempt.is_away ? Incarnation() : from;
   dossier.running[key] = {std::move(attempt), host, timers_.now()};
+}
+
+// Its first attempt may have been heard of sooner. Readers prefer that, so it is enough to catch most.
+void Dossiers::enrol(Dossier& dossier, Attempt entry) {
+  const Attempt::Key key = entry.key();
+  if (dossier.running.contains(key) || dossier.ended.contains(key) || dossier.written.contains(key)) return;
+  const Pid origin = entry.need.origin;
+  if (dossier.roll.size() < most_held)
+    dossier.roll.try_emplace(origin, std::move(entry), Incarnation(), timers_.now());
 }
 
 void Dossiers::hold(Dossier& dossier, Attempt attempt, Duration delay) {
@@ -184,7 +199,9 @@ void Dossiers::on_view_change(const ViewChange& change) {
   for (auto& [job, dossier] : jobs_) {
     if (change.died.any()) presume_lost(dossier, presumption_delay, is_dead);
     for (const Incarnation newcomer : newcomers) copy_to(newcomer, dossier);
-    if (!has_seat()) dossier.running.clear();  // We would not hear of their ends.
+    if (has_seat()) continue;
+    dossier.running.clear();  // We would not hear of their ends.
+    dossier.roll.clear();
   }
 }
 
@@ -204,6 +221,7 @@ void Dossiers::copy_to(Incarnation coordinator, const Dossier& dossier) {
   for (const auto& [key, running] : dossier.running) {
     if (running.host.node == no_node) add(running.as_of(timers_.now()));
   }
+  for (const auto& [origin, enrolled] : dossier.roll) add(enrolled.attempt);
   post_.send(coordinator, news, Urgency::prompt, Bearing::none());
 }
 
@@ -241,19 +259,23 @@ void Dossiers::reckon(JobId job) {
     if (!record && is_retryable(record.error())) return dossier->closing->set(review_period);
     if (record && collector_.expects_more_of(*record)) return dossier->closing->set(closing_delay);
     const Tally total = record ? record->progress.or_blank().total : Tally();
-    const bool adds_up = total.begun != 0 && total.begun == total.done + total.failed;
+    const bool adds_up = total.begun + total.enrolled != 0 && total.begun == total.done + total.failed;
     if (!adds_up && ++dossier->closings * closing_delay < closing_patience)
       return dossier->closing->set(closing_delay);
     if (record && !std::exchange(dossier->is_reckoned, true)) {
       Reckoning reckoning = Reckoning::of(*record);
       if (record->lacks_last_reports()) {  // Each new coordinator reckons it again, so it joins no chain.
-        reckoning.lost_witnesses = true;
+        reckoning.lost_witnesses = !record->progress->was_stopped_in_order();
       } else {
         reckoning.forerunner = std::exchange(forerunner_, as_forerunner(*record));
       }
       if (!dossier->closed) dossier->reckoning = std::move(reckoning);
     }
     if (!record) dossier->closed = timers_.now();
+    for (auto& [origin, enrolled] : std::exchange(dossier->roll, {})) {
+      enrolled.attempt.status = Status::killed(SIGKILL);  // Nobody is shown it.
+      hold(*dossier, std::move(enrolled.attempt), {});
+    }
     presume_lost(*dossier, {}, [](Incarnation host) { return host.node == no_node; });
   });
 }
@@ -293,12 +315,13 @@ void Dossiers::review() {
   const bool is_scribe = scribe_of(roster_) == roster_.here();
   std::erase_if(jobs_, [&](const auto& entry) {
     const Dossier& dossier = entry.second;
-    if (!dossier.ended.empty() || !dossier.running.empty() || dossier.reckoning) return false;
+    if (!dossier.ended.empty() || !dossier.running.empty() || !dossier.roll.empty() || dossier.reckoning)
+      return false;
     return !dossier.closing || (dossier.closed && timers_.now() - *dossier.closed >= memory_span);
   });
   for (auto& [job, dossier] : jobs_) {
     if (!is_scribe) ask_scribe(dossier);
-    if (dossier.closed && dossier.closing && !dossier.running.empty())
+    if (dossier.closed && dossier.closing && (!dossier.running.empty() || !dossier.roll.empty()))
       dossier.closing->set_within(closing_delay);
     if (!dossier.ended.empty() || dossier.reckoning || dossier.closed)
       review_timer_.set_within(review_period);

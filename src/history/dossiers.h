@@ -31,6 +31,7 @@ struct Dossier {
   JobFacts job;
   std::map<Attempt::Key, Running> running;
   std::map<Attempt::Key, Ended> ended;
+  std::map<Pid, Running> roll;                     // By NeedFacts::origin.
   std::map<NodeId, Latest<Attempt>> last_written;  // On a coordinator. A parent may yet contradict them.
   std::optional<Reckoning> reckoning;
   std::optional<Timer> closing;                         // Only on a node that is, or has been, a coordinator.
@@ -63,6 +64,7 @@ class Dossiers {
   void on(Incarnation scribe, const Written& answer);
   void on(Incarnation from, const Deposition& deposition);
   void take(Dossier& dossier, Incarnation from, Attempt attempt);
+  void enrol(Dossier& dossier, Attempt entry);
   void hold(Dossier& dossier, Attempt attempt, Duration delay);
   template <class IsLost>
   void presume_lost(Dossier& dossier, Duration delay, IsLost is_lost);

@@ -74,7 +74,8 @@ void Informant::review() {
 }
 
 void Informant::testify() {
-  for (const auto& [job, deposition] : std::exchange(due_, {})) {
+  for (auto& [job, deposition] : std::exchange(due_, {})) {
+    deposition.sent = room_.wall_time();
     for (const NodeId node : roster_.view().coordinators) {
       if (roster_.is_up(node)) post_.send(node, deposition, Urgency::prompt, Bearing::none());
     }

@@ -5,6 +5,9 @@
 // scribe says that it is written, and give it to each new coordinator, and to a scribe that lacks it. The
 // book drops repeats. If the node dies, the coordinators presume its attempts lost. The nodes of their
 // parents then say what those were told, and the coordinators correct the history and the counts by that.
+//
+// The coordinators also keep a *roll* of the needs that have made no attempt yet. What is on it at the job's
+// end was killed in the queue, and is written as such.
 #pragma once
 
 #include <set>
@@ -30,7 +33,7 @@ inline std::set<Incarnation> find_new_coordinators(const Roster& roster, std::se
 }
 
 // The first coordinator writes the ledger, and the matcher is as busy, so it is neither if there is a third.
-// One whose `scratch` keeps it from work is the last choice.
+// One that lacks a shared folder is the last choice.
 inline NodeId scribe_of(const Roster& roster) {
   NodeId scribe = no_node;
   std::pair best(false, false);
@@ -72,6 +75,7 @@ struct Deposition {
   static constexpr std::string_view name = "Deposition";
   JobFacts job;
   progress::Testimony testimony;
+  WallTime sent{};  // By the clock that its times are from.
 };
 
 // Names some of what a node holds for a job.

@@ -41,17 +41,9 @@ Scribe::Scribe(Roster& roster, Timers& timers, Post& post, Dossiers& dossiers)
   on_view_change();
 }
 
-void Scribe::write_in(Book& book, Scratch within) {
+void Scribe::write_in(Book& book, std::function<bool()> is_at_hand) {
   book_ = &book;
-  scratch_ = within;
-}
-
-// All members that take work have one scratch. Ours may be only the mount point.
-bool Scribe::is_book_the_farms() const {
-  const auto& members = roster_.view().members;
-  const auto worker = std::ranges::find_if(members, &Member::takes_work);
-  return worker == members.end() || worker->capacity.scratch.folders == Scratch::none ||
-         scratch_.may_be(worker->capacity.scratch);
+  is_at_hand_ = std::move(is_at_hand);
 }
 
 void Scribe::on_view_change() {
@@ -91,8 +83,8 @@ void Scribe::write_from(JobId first) {
       on_written(job, items, {});
       continue;
     }
-    if (!is_book_the_farms()) {
-      on_written(job, items, tl::unexpected(roster_.machine() + " has not mounted the farm's `scratch`"));
+    if (is_at_hand_ && !is_at_hand_()) {
+      on_written(job, items, tl::unexpected(roster_.machine() + " has not mounted the history's folder"));
       continue;
     }
     is_writing_ = true;
@@ -147,9 +139,19 @@ Unwritten Scribe::answer(const Inquiry& inquiry) const {
   std::size_t count = 0;
   for (const auto& [job, dossier] : dossiers_.all()) {
     if (job < inquiry.from.first || (inquiry.job != 0 && inquiry.job != job.number)) continue;
-    if (dossier.closed && dossier.running.empty() && dossier.ended.empty()) continue;
+    if (dossier.closed && dossier.running.empty() && dossier.ended.empty() && dossier.roll.empty()) continue;
     Page& page = answer.pages.emplace_back(Page{dossier.job});
     const Attempt::Key from = job == inquiry.from.first ? inquiry.from.second : Attempt::Key();
+    if (inquiry.is_of_roll) {
+      for (auto each = dossier.roll.lower_bound(Pid{from.first}); each != dossier.roll.end(); ++each) {
+        if (++count > Page::most_attempts) {
+          answer.next = {job, each->second.attempt.key()};
+          return answer;
+        }
+        page.attempts.emplace_back(each->second.attempt).age(timers_.now() - each->second.heard);
+      }
+      continue;
+    }
     auto running = dossier.running.lower_bound(from);
     auto ended = dossier.ended.lower_bound(from);
     while (running != dossier.running.end() || ended != dossier.ended.end()) {

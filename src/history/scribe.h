@@ -12,9 +12,8 @@ class Scribe {
  public:
   Scribe(Roster& roster, Timers& timers, Post& post, Dossiers& dossiers);
 
-  // Without a book, attempts are dropped as they end. `within` is this machine's scratch, if the book is in
-  // that.
-  void write_in(Book& book, Scratch within = {});
+  // Without a book, attempts are dropped as they end. They wait while its folder is not `at_hand`.
+  void write_in(Book& book, std::function<bool()> is_at_hand = {});
   // Whatever the answer lacks was in the book before it was given. `unavailable` if no scribe answers.
   void inquire(const Inquiry& inquiry, std::function<void(Result<Unwritten>)> done);
 
@@ -28,7 +27,6 @@ class Scribe {
   };
 
   void on_view_change();
-  bool is_book_the_farms() const;
   std::optional<Page> next_page(const Dossier& dossier) const;
   void write_from(JobId first);
   void on_written(JobId job, const Items& items, const Book::Outcome& outcome);
@@ -42,7 +40,7 @@ class Scribe {
   Post& post_;
   Dossiers& dossiers_;
   Book* book_ = nullptr;
-  Scratch scratch_;
+  std::function<bool()> is_at_hand_;
   ViewNumber term_ = 0;  // The view since which this node has been the scribe. 0 if it is not.
   bool is_writing_ = false;
   std::map<JobId, std::string> troubles_;  // Of the jobs whose last writes failed.

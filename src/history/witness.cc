@@ -9,6 +9,8 @@ namespace vproc::history {
 namespace {
 
 constexpr Duration use_delay = 2s;
+// To correct a line, the scribe writes the job's file anew. Most leftovers only take a moment to end.
+constexpr Duration least_lingering = 250ms;
 
 }  // namespace
 
@@ -26,19 +28,22 @@ Witness::Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, roo
   add_listener(hooks.departed, std::bind_front(&Witness::on_departed, this));
   add_listener(hooks.ended,
                [this](Vproc& process, const std::string&, Status status) { on_ended(process, status); });
-  add_listener(hooks.unmet,
-               [this](const Vproc& process, const Attempt& attempt) { add_news(process.job(), attempt); });
+  const auto pass_on = [this](const Vproc& process, const Attempt& attempt) {
+    add_news(JobFacts::of(process.job()), attempt);
+  };
+  add_listener(hooks.unmet, pass_on);
+  add_listener(hooks.enrolled, pass_on);
   // A program may have been at its largest between two readings, or have ended before the first.
   add_listener(hooks.tenant_ended, [this](const Vproc& tenant) {
-    if (Running* running = find(tenant)) note_use(*running, 0, Kernel::usage_of(tenant).max_rss_kib << 10);
+    note_use(room::room_of(tenant), 0, Kernel::usage_of(tenant).max_rss_kib << 10);
   });
-  add_listener(kernel.hooks().metered,
-               [this](const Vproc& process, std::uint64_t more_cpu_us, std::int64_t more_memory) {
-                 Running* running = find(process);
-                 if (running == nullptr) return;
-                 running->memory = std::max<std::int64_t>(running->memory + more_memory, 0);
-                 note_use(*running, more_cpu_us, running->memory);
-               });
+  add_listener(hooks.measured, [this](HoldId hold, std::uint64_t bytes) { note_use(hold, 0, bytes); });
+  add_listener(hooks.vacated, [this](HoldId hold, JobId) { on_vacated(hold); });
+  add_listener(hooks.released, std::bind_front(&Witness::on_vacated, this));
+  add_listener(kernel.hooks().metered, [this](const Vproc& process, std::uint64_t more_cpu_us, std::int64_t) {
+    note_use(room::room_of(process), more_cpu_us, 0);
+  });
+  add_listener(kernel.hooks().leaving, [this](Vproc& process, Incarnation) { on_leaving(process); });
   roster.on_change([this](const ViewChange&) { greet_new_coordinators(); });
   greet_new_coordinators();
 }
@@ -52,13 +57,10 @@ void Witness::on_began(Vproc& process) {
 
 void Witness::on_arrived(Vproc& process) {
   Attempt& attempt = Kernel::attempt_of(process);
-  const WallTime now = std::max(room_.wall_time(), attempt.as_of);
   if (std::exchange(attempt.is_away, false)) {
-    attempt.parkings.emplace_back(attempt.as_of, now);
-  } else {
-    attempt.age(now - attempt.as_of);
+    const WallTime now = std::max(room_.wall_time(), attempt.as_of);
+    attempt.parkings.emplace_back(std::exchange(attempt.as_of, now), now);
   }
-  attempt.as_of = now;
   ++attempt.moves;
   follow(process);
 }
@@ -73,8 +75,15 @@ void Witness::follow(Vproc& process) {
   news_timer_.set_within(0s);
 }
 
-// A move has sent the record already, and so counts as time held. A need that is parked keeps it as left
-// here.
+// Each node times the attempt's stay by its own clock, since those of two machines may differ.
+void Witness::on_leaving(Vproc& process) {
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  const auto running = tenancy != nullptr ? running_.find(tenancy->hold) : running_.end();
+  if (running == running_.end() || running->second.process != &process) return;
+  Kernel::attempt_of(process).age(timers_.now() - std::exchange(running->second.since, timers_.now()));
+}
+
+// A move has sent the record already. A need that is parked keeps it as left here.
 void Witness::on_departed(Vproc& process) {
   tell_news();  // The coordinators must know of it first.
   const auto running = running_.extract(Kernel::tenancy_of(process)->hold);
@@ -89,12 +98,24 @@ void Witness::on_ended(Vproc& process, Status status) {
   if (!running) return;
   Attempt attempt = as_of_now(running.mapped());
   attempt.status = status;
-  add_news(process.job(), std::move(attempt));
+  const JobFacts job = JobFacts::of(process.job());
+  const room::Hold* hold = room_.holds().find(running.key());
+  if (hold != nullptr && hold->tenants.size() > 1) lingering_[running.key()] = {job, attempt, timers_.now()};
+  add_news(job, std::move(attempt));
 }
 
-void Witness::add_news(const Job& job, Attempt attempt) {
+void Witness::on_vacated(HoldId hold) {
+  const auto entry = lingering_.extract(hold);
+  if (!entry || timers_.now() - entry.mapped().since < least_lingering) return;
+  auto& [job, attempt, since] = entry.mapped();
+  attempt.lingered = std::chrono::floor<WallTime>(timers_.now() - since);
+  attempt.age(attempt.lingered);
+  add_news(job, std::move(attempt));
+}
+
+void Witness::add_news(const JobFacts& job, Attempt attempt) {
   Page& page = news_[job.id].page;
-  if (page.attempts.empty()) page.job = JobFacts::of(job);
+  if (page.attempts.empty()) page.job = job;
   page.attempts.push_back(std::move(attempt));
   news_timer_.set_within(0s);
 }
@@ -103,7 +124,8 @@ void Witness::add_news(const Job& job, Attempt attempt) {
 void Witness::tell_news() {
   for (const HoldId hold : std::exchange(entered_, {})) {
     const auto found = running_.find(hold);
-    if (found != running_.end()) add_news(found->second.process->job(), as_of_now(found->second));
+    if (found != running_.end())
+      add_news(JobFacts::of(found->second.process->job()), as_of_now(found->second));
   }
   news_timer_.cancel();
   const auto has_ended = [](const Attempt& attempt) { return attempt.status.has_value(); };
@@ -114,17 +136,17 @@ void Witness::tell_news() {
   }
 }
 
-Witness::Running* Witness::find(const Vproc& tenant) {
-  const Tenancy* tenancy = Kernel::tenancy_of(tenant);
-  const auto found = tenancy != nullptr ? running_.find(tenancy->hold) : running_.end();
-  return found != running_.end() ? &found->second : nullptr;
-}
-
-void Witness::note_use(Running& running, std::uint64_t more_cpu_us, std::uint64_t memory) {
-  Attempt& attempt = Kernel::attempt_of(*running.process);
-  attempt.cpu_us += more_cpu_us;
-  attempt.peak_memory = std::max(attempt.peak_memory, memory);
-  running.has_untold_use = true;
+void Witness::note_use(std::optional<HoldId> hold, std::uint64_t more_cpu_us, std::uint64_t memory) {
+  if (!hold) return;
+  const auto add_to = [&](Attempt& attempt) {
+    attempt.cpu_us += more_cpu_us;
+    attempt.peak_memory = std::max(attempt.peak_memory, memory);
+  };
+  if (const auto ended = lingering_.find(*hold); ended != lingering_.end()) add_to(ended->second.attempt);
+  const auto running = running_.find(*hold);
+  if (running == running_.end()) return;
+  add_to(Kernel::attempt_of(*running->second.process));
+  running->second.has_untold_use = true;
   use_timer_.set_within(use_delay);
 }
 

@@ -12,29 +12,36 @@ namespace vproc::history {
 
 class Witness {
  public:
-  // Adds itself to the room's hooks and to KernelHooks::metered.
+  // Adds itself to the room's hooks and to the kernel's.
   Witness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room);
 
-  std::size_t size() const { return running_.size(); }
+  std::size_t size() const { return running_.size() + lingering_.size(); }
 
  private:
   struct Running {
     Vproc* process;
-    Instant since;            // The `as_of` of its record.
-    std::int64_t memory = 0;  // Of its programs here, now.
+    Instant since;  // The `as_of` of its record.
     bool has_untold_use = false;
     bool is_only_ending_here = false;  // It was killed while it was parked.
   };
 
+  // Its command has ended, and descendants still hold its room.
+  struct Lingering {
+    JobFacts job;
+    Attempt attempt;
+    Instant since;
+  };
+
   void on_began(Vproc& process);
   void on_arrived(Vproc& process);
+  void on_leaving(Vproc& process);
   void on_departed(Vproc& process);
   void on_ended(Vproc& process, Status status);
+  void on_vacated(HoldId hold);
   void follow(Vproc& process);
-  Running* find(const Vproc& tenant);
-  void note_use(Running& running, std::uint64_t more_cpu_us, std::uint64_t memory);
+  void note_use(std::optional<HoldId> hold, std::uint64_t more_cpu_us, std::uint64_t memory);
   Attempt as_of_now(const Running& running) const;
-  void add_news(const Job& job, Attempt attempt);
+  void add_news(const JobFacts& job, Attempt attempt);
   template <class Message>
   void tell(const std::set<Incarnation>& nodes, const Message& message);
   void tell_news();
@@ -47,6 +54,7 @@ class Witness {
   const Kernel& kernel_;
   const room::Room& room_;
   std::map<HoldId, Running> running_;
+  std::map<HoldId, Lingering> lingering_;
   std::set<Incarnation> coordinators_;  // Those that know of all in `running_`.
   // The news of one turn goes together, and has only the end of an attempt that has also begun in it.
   std::vector<HoldId> entered_;

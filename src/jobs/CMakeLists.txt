@@ -1,1 +1,1 @@
-vproc_library(jobs USES vproc_core vproc_membership vproc_room vproc_streams libmd.a)
+vproc_library(jobs USES vproc_core vproc_frames vproc_membership vproc_room vproc_streams libmd.a)

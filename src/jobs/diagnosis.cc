@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "jobs/prerequisites.h"
+
 namespace vproc {
 namespace {
 
@@ -26,6 +28,8 @@ std::string name_silent(const Roster& roster, std::vector<NodeId> nodes) {
   return fmt::format("node {} on {} and {} more, which are not answering", first, machine, nodes.size() - 1);
 }
 
+std::vector<NodeId> suspects_in(const Roster& roster) { return nodes_in(roster.up() & roster.suspects()); }
+
 std::string name_delay(const Roster& roster, const Roll& roll) {
   if (!roll.silent.empty()) return name_silent(roster, roll.silent);
   const ProcessRow& one = roll.example;
@@ -33,10 +37,7 @@ std::string name_delay(const Roster& roster, const Roll& roll) {
       fmt::format("{} ({}) on node {}", one.pid.number, one.command, number_of(one.node));
   if (roll.processes == 1) return fmt::format("process {}", example);
   if (roll.processes > 1) return fmt::format("{} processes, such as {}", roll.processes, example);
-  std::vector<NodeId> suspects;
-  for (const Member& member : roster.view().members) {
-    if (roster.is_suspect(member.node)) suspects.push_back(member.node);
-  }
+  const std::vector<NodeId> suspects = suspects_in(roster);
   if (!suspects.empty()) return name_silent(roster, suspects);
   return "the coordinators and their store (etcd) to record the job's end";
 }
@@ -69,6 +70,15 @@ void examine_all(const Roster& roster, Kernel& kernel, JobId job, std::function<
               });
 }
 
+void examine_leader(const Roster& roster, Kernel& kernel, JobId job, std::function<void(std::string)> done) {
+  kernel.list(Scope::of(leader_of(job)), list_patience, /*partial=*/true,
+              [&roster, &kernel, job, done = std::move(done)](Result<Listing> listing) {
+                const auto reason = listing ? explain_by_leader(roster, job, *listing) : std::nullopt;
+                if (reason) return done(*reason);
+                examine_all(roster, kernel, job, done);
+              });
+}
+
 }  // namespace
 
 void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
@@ -76,22 +86,35 @@ void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
   if ((job.is_owed_rerun() || job.is_lost_with_retries()) && job.is_stopped())
     return done("SIGCONT, to be run again, as it was stopped when its node failed");
   if (job.ended) return done("");
-  const auto is_suspect = [&](const Member& member) { return roster.is_suspect(member.node); };
-  if (job.status || std::ranges::any_of(roster.view().members, is_suspect)) {
-    return examine_all(roster, kernel, job.id, std::move(done));
+  if (job.has_not_begun() && !job.is_stopped()) return done(describe_prerequisites(job));
+  if (job.status) {
+    const auto or_earlier_attempt = [overlaps = !job.overlapped.empty(), done](const std::string& reason) {
+      done(reason.empty() && overlaps ? "frames that an earlier attempt has begun" : reason);
+    };
+    return examine_all(roster, kernel, job.id, or_earlier_attempt);
   }
-  kernel.list(Scope::of(leader_of(job.id)), list_patience, /*partial=*/true,
-              [&roster, &kernel, id = job.id, done = std::move(done)](Result<Listing> listing) {
-                const auto reason = listing ? explain_by_leader(roster, id, *listing) : std::nullopt;
-                if (reason) return done(*reason);
-                examine_all(roster, kernel, id, done);
-              });
+  if (suspects_in(roster).empty()) return examine_leader(roster, kernel, job.id, std::move(done));
+  // On a large farm some node is always a suspect, and a listing of every job would be one of the whole farm.
+  kernel.take_roll(job.id, list_patience,
+                   [&roster, &kernel, id = job.id, done = std::move(done)](const Roll& roll) {
+                     if (!roll.silent.empty()) return done(name_silent(roster, roll.silent));
+                     examine_leader(roster, kernel, id, done);
+                   });
 }
 
 void explain_delay(const Roster& roster, Kernel& kernel, JobId job, Duration patience,
                    std::function<void(std::string)> done) {
   kernel.take_roll(job, patience,
                    [&roster, done = std::move(done)](const Roll& roll) { done(name_delay(roster, roll)); });
+}
+
+void explain_silence(const Roster& roster, Kernel& kernel, JobId job, Duration patience,
+                     std::function<void(std::string)> done) {
+  kernel.take_roll(job, patience, [&roster, done = std::move(done)](const Roll& roll) {
+    const std::vector<NodeId> silent = roll.silent.empty() ? suspects_in(roster) : roll.silent;
+    const bool has_survivor = roll.processes != 0 && is_alive(roll.example);
+    done(has_survivor || silent.empty() ? "" : name_silent(roster, silent));
+  });
 }
 
 }  // namespace vproc

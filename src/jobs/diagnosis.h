@@ -19,4 +19,8 @@ void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
 void explain_delay(const Roster& roster, Kernel& kernel, JobId job, Duration patience,
                    std::function<void(std::string)> done);
 
+// The same, but the phrase is empty unless silent nodes are all that the job waits for.
+void explain_silence(const Roster& roster, Kernel& kernel, JobId job, Duration patience,
+                     std::function<void(std::string)> done);
+
 }  // namespace vproc

@@ -35,7 +35,7 @@ void JobKills::Call::note(Result<> outcome) {
 void JobKills::Call::answer_if_known() {
   const bool may_be_elsewhere =
       !result && result.error() == Error::no_such_process && kill.target.kind == Scope::Kind::job;
-  if (done && is_delivered && (is_followed || (is_late && !may_be_elsewhere)))
+  if (done && is_delivered && earlier_attempts == 0 && (is_followed || (is_late && !may_be_elsewhere)))
     std::exchange(done, nullptr)(result);
 }
 
@@ -77,6 +77,19 @@ void JobKills::deliver(const CallPtr& call, JobId attempt) {
   });
 }
 
+// Any that a later attempt has overlapped is among these, or is passed on the way to that one.
+void JobKills::deliver_to_overlapped(const CallPtr& call, const JobRecord& named) {
+  if (std::exchange(call->has_looked_back, true) || named.ended) return;
+  call->earlier_attempts = named.overlapped.size();
+  for (const JobId attempt : named.overlapped) {
+    call->send(request_named(call->id, attempt), attempt, [call](Result<> delivery) {
+      call->note(delivery);
+      --call->earlier_attempts;
+      call->answer_if_known();
+    });
+  }
+}
+
 void JobKills::follow(const CallPtr& call, JobId attempt) {
   if (!is_job_control(call->kill.info.signal)) return read(call, attempt, false);
   const auto listed = [=, this](const Result<Listing>& leader) {
@@ -113,9 +126,11 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   const bool is_noted = call->noted_on == record.id || record.told_to_end_by.or_blank().contains(name);
   const bool was_resumed_since = record.resumes % 2 == 1 && is_noted;
   if (was_resumed_since) return finish(call);
+  deliver_to_overlapped(call, record);
   if (record.successor) return deliver(call, *record.successor);
   const bool is_pending = record.awaits_successor();
-  const bool is_permitted = may_control(call->kill.info.uid, record.uid);
+  const SignalInfo& info = call->kill.info;
+  const bool is_permitted = info.is_from_operator || may_control(info.uid, record.uid);
   const std::size_t noted = record.told_to_end_by.or_blank().size();
   const bool has_place = ends_job(signal) ? noted < JobRecord::most_calls_kept
                                           : is_named(call->id, signal) && record.resumes % 2 == 0 &&
@@ -125,7 +140,7 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
     record.told_to_end_by.ensure().insert(name);
     call->noted_on = record.id;
   }
-  if (!is_pending && (record.retries == 0 || record.ended)) {
+  if (!is_pending && (!record.has_retries() || record.ended)) {
     if (is_news) ledger_.amend(record);
     return finish(call);
   }
@@ -148,6 +163,8 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   } else {
     ++record.stops;
   }
+  if (info.is_from_operator && info.uid != record.uid)  // No process may be left to have had it.
+    record.notices.add(notice_of_operators_signal(info.uid, signal));
   const auto patience = std::make_shared<Timer>(timers_, [call] {
     if (call->done) std::exchange(call->done, nullptr)(fail(Error::outcome_unknown));
   });

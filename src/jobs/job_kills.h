@@ -1,5 +1,6 @@
-// A user's signal to a whole job. It follows the job to its latest attempt, and bears on whether there is a
-// next: after SIGSTOP there is none until SIGCONT, and after a signal that means the job to end, none at all.
+// A user's signal to a whole job. It reaches every attempt of the job that still runs, and bears on whether
+// there is a next: after SIGSTOP there is none until SIGCONT, and after a signal that means the job to end,
+// none at all.
 #pragma once
 
 #include <functional>
@@ -32,10 +33,12 @@ class JobKills {
     Done done;  // Null once it has been called.
     Send send;
     Result<> result = fail(Error::no_such_process);
-    bool is_delivered = false;      // To the attempt that was named.
-    bool is_followed = false;       // To the latest, or as far as the ledger allowed.
-    bool is_late = false;           // The ledger is slow.
-    std::optional<JobId> noted_on;  // The last attempt whose record it has been added to.
+    bool is_delivered = false;         // To the attempt that was named.
+    bool is_followed = false;          // To the latest, or as far as the ledger allowed.
+    bool is_late = false;              // The ledger is slow.
+    bool has_looked_back = false;      // From the attempt that was named, to those that it has overlapped.
+    std::size_t earlier_attempts = 0;  // That it has yet to reach.
+    std::optional<JobId> noted_on;     // The last attempt whose record it has been added to.
 
     void note(Result<> outcome);
     void answer_if_known();
@@ -43,6 +46,7 @@ class JobKills {
   using CallPtr = std::shared_ptr<Call>;
 
   void deliver(const CallPtr& call, JobId attempt);
+  void deliver_to_overlapped(const CallPtr& call, const JobRecord& named);
   void follow(const CallPtr& call, JobId attempt);
   void read(const CallPtr& call, JobId attempt, bool may_toggle);
   void on_record(const CallPtr& call, JobRecord record, bool may_toggle);

@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace vproc {
+namespace {
+
+constexpr std::string_view orphans_in_doubt =
+    "the job is not given 0, since nobody is left to say whether node failure has killed a need that had no "
+    "parent";
+
+}  // namespace
 
 bool JobRecord::awaits_word_of_output() const {
   return ended && !client_had_all_output && client.sequence == 1 && !client.is_detached() &&
@@ -16,7 +23,8 @@ bool JobRecord::has_notice(std::string_view text) const {
 }
 
 bool JobRecord::is_lost() const {
-  return status == Status::node_failure() || (ended && !was_told_to_end && notices.tell_of_lost_work());
+  return status == Status::node_failure() ||
+         (ended && !was_told_to_end && !allows_loss && notices.tell_of_lost_work());
 }
 
 // A full set of notices may have left out any but that of a sure loss.
@@ -47,11 +55,13 @@ void JobRecord::note_successor(JobId next) {
 
 void JobRecord::call_off_rerun() {
   retries = 0;
+  if (after) readiness = std::max(readiness, Readiness::called_off);
   if (is_being_resumed()) ++resumes;
 }
 
 void JobRecord::drop_secrets() {
   plan.clear();
+  submitted.clear();
   receipts.reset();
   programs.reset();
 }
@@ -70,11 +80,17 @@ void JobRecord::merge(const JobRecord& other) {
     retries = other.retries;
     attempt = other.attempt;
     account = other.account;
+    may_overlap = other.may_overlap;
+    overlapped = other.overlapped;
+    after = other.after;
   }
+  readiness = std::max(readiness, other.readiness);
+  model_log = std::max(model_log, other.model_log);
   settings.merge(other.settings);
   if (other.is_opened()) retries = std::min(retries, other.retries);
   if (other.successor) successor = std::min(*other.successor, successor.value_or(*other.successor));
   if (plan.empty()) plan = other.plan;
+  if (submitted.empty()) submitted = other.submitted;
   if (other.progress) progress.ensure().merge(*other.progress);
   if (!receipts) receipts = other.receipts;
   for (const auto& [path, program] : other.programs.or_blank()) {
@@ -88,9 +104,14 @@ void JobRecord::merge(const JobRecord& other) {
   has_lasting_output |= other.has_lasting_output;
   stops = std::max(stops, other.stops);
   const auto resumption = [](const JobRecord& of) {
-    return std::tuple(of.resumes, static_cast<bool>(of.resumers_groups), of.resumers_groups.or_blank());
+    return std::tuple(of.resumes, static_cast<bool>(of.resumers_groups), of.resumers_groups.or_blank(),
+                      of.resumer);
   };
-  if (resumption(other) > resumption(*this)) resumers_groups = other.resumers_groups;
+  if (resumption(other) > resumption(*this)) {
+    resumers_groups = other.resumers_groups;
+    resumer = other.resumer;
+  }
+  if (std::tie(other.resumes, other.redos) > std::tie(resumes, redos)) redos = other.redos;
   resumes = std::max(resumes, other.resumes);
   if (other.first_input_from)
     first_input_from = std::min(*other.first_input_from, first_input_from.value_or(*other.first_input_from));
@@ -100,14 +121,15 @@ void JobRecord::merge(const JobRecord& other) {
   notices.merge(other.notices);
   input_ended_for = std::max(input_ended_for, other.input_ended_for);
   client_had_all_output = std::max(client_had_all_output, other.client_had_all_output);
-  if (client_had_all_output == true) {
-    const Notices all = std::exchange(notices, {});
-    for (const Notice& notice : all.all()) {
-      if (notice.text != output_in_doubt) notices.add(notice);
-    }
-  }
-  if (!scratch) scratch = other.scratch;
+  if (client_had_all_output == true) notices.remove(output_in_doubt);
   if (!status) status = other.status;
+  allows_loss |= other.allows_loss;
+  may_have_had_orphans |= other.may_have_had_orphans;
+  if (may_have_had_orphans && has_notice(witnesses_lost) && status == Status::exited(0))
+    notices.add({std::string(orphans_in_doubt)});
+  if (allows_loss) notices.remove(need_lost);
+  if (allows_loss) notices.remove(orphans_in_doubt);
+  if (!scratch) scratch = other.scratch;
   was_told_to_end |= other.was_told_to_end;
   account_seen_on = std::max(account_seen_on, other.account_seen_on);
   for (const std::uint32_t group : other.unlisted_groups.or_blank()) unlisted_groups.ensure().insert(group);
@@ -115,6 +137,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
   // A job in the background may yet be resumed.
   if (ended && (successor || (is_opened() && !background && !is_lost_with_retries()))) plan.clear();
+  if (plan.empty() || (ended && status == Status::exited(0))) submitted.clear();
 }
 
 }  // namespace vproc

@@ -55,6 +55,22 @@ struct UsersGroups {
   auto operator<=>(const UsersGroups&) const = default;
 };
 
+// From `vp run --after` or `--after-any`.
+struct Prerequisite {
+  static constexpr std::size_t most = 100;  // Of one job.
+  JobId job;                                // Its latest attempt is meant.
+  bool must_succeed = true;
+  bool operator==(const Prerequisite&) const = default;
+};
+
+// Of a job that has prerequisites. A later value stands over an earlier.
+enum class Readiness : std::uint8_t {
+  queued,
+  called_off,  // It is still queued, but has been told to end, so it is not replaced if it is lost.
+  begun,
+  refused,  // A prerequisite's record has expired.
+};
+
 // The texts of notices that `JobRecord` reads, besides those of vproc/notice.h. They are stored.
 inline constexpr std::string_view probably_killed_by_node_failure =
     "some of the job's processes were probably killed by node failure";
@@ -116,12 +132,28 @@ struct JobRecord {
   // A need that a later attempt may skip had the client's file as its output, so that must not be cut back.
   bool has_lasting_output = false;
   Box<std::set<std::uint32_t>> unlisted_groups;  // It began with them, though its user's account had none.
+  std::vector<Redo> redos;                       // Those that the last to ask for a successor has named.
+  bool allows_loss = false;                      // A lost need neither fails it nor has it run again.
+  bool may_have_had_orphans = false;             // It comes with the status: see LeaderExit::job_ended.
+  bool may_overlap = false;  // Its next attempt may begin beside its running needs: see jobs/reruns.h.
+  // The earlier attempts that had not ended when it began. It does not end before they do.
+  std::vector<JobId> overlapped;
+  std::optional<Uid> resumer;  // The last to ask for a successor.
+  Box<std::vector<Prerequisite>> after;
+  Readiness readiness = Readiness::queued;
+  // The plan's short script and input. It may be lost before it has copied them to its receipts, so they stay
+  // until it has succeeded or has a successor.
+  std::string submitted;
+  ModelLogState model_log = ModelLogState::none;  // As this attempt and the earlier ones have left it.
 
   static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
   // Its first process was lost, or has run its course though other work was.
   bool is_lost() const;
-  bool is_lost_with_retries() const { return retries > 0 && is_lost() && !kill_after && !successor; }
+  bool has_not_begun() const { return after && readiness < Readiness::begun; }
+  // A job that is lost while it is queued is replaced at no cost.
+  bool has_retries() const { return retries > 0 || (after && readiness == Readiness::queued); }
+  bool is_lost_with_retries() const { return has_retries() && is_lost() && !kill_after && !successor; }
   bool is_resumable() const { return background && (attempt != 0 || retries != 0); }  // Once it has ended.
   bool is_being_resumed() const { return resumes % 2 == 1 && !successor; }
   // By the cluster, and not by a client.

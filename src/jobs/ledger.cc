@@ -3,6 +3,7 @@
 #include "base/callbacks.h"
 #include "jobs/ledger/allowances.h"
 #include "jobs/ledger/archive.h"
+#include "jobs/ledger/job_end.h"
 #include "jobs/ledger/leader_search.h"
 #include "jobs/ledger/lost_clients.h"
 #include "jobs/ledger/lost_jobs.h"
@@ -131,7 +132,7 @@ void Ledger::Parts::on_submit(NodeId from, const Submit& submit) {
   record_table.merge(submit.record);
   if (record_table.unstored().contains(job)) archive->note_change(job);
   term->record_server.on(from, submit);
-  allowances.note_submission(job);
+  if (!only_tells_of_failed_node(submit.record)) allowances.note_submission(job);
   settings_changed(job);
   on_news(job, submit.made_in < std::max(context.roster.last_loss(), context.term()) ||
                    submit.record.status == Status::node_failure());
@@ -160,7 +161,8 @@ void Ledger::Parts::offer_rerun(JobId job) const {
   if (entry == nullptr || !context.is_first() || term->stage != Term::Stage::rebuilt) return;
   const JobRecord& record = entry->record();
   const bool has_remains = record.is_lost_with_retries() && !record.ended && !record.is_stopped();
-  if (record.is_due_to_rerun() || has_remains) rerun_owed(record);
+  const bool is_overlapped = record.successor && !record.ended;
+  if (record.is_due_to_rerun() || has_remains || is_overlapped) rerun_owed(record);
 }
 
 void Ledger::Parts::on_view_change(const ViewChange& change) {
@@ -244,12 +246,17 @@ void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
     submitter.submit({.id = exit.job,
                       .status = exit.status,
                       .was_told_to_end = exit.was_told_to_end,
-                      .ended = context.options.wall_clock()});
+                      .ended = context.options.wall_clock(),
+                      .may_have_had_orphans = !exit.job_ended});
   };
-  if (exit.job_ended) return report_end();
-  orphan_watch.expect_orphans(exit.job);
-  submitter.submit({.id = exit.job, .status = exit.status, .was_told_to_end = exit.was_told_to_end});
-  context.kernel.await_job_end(exit.job, true, report_end);
+  if (exit.job_ended && exit.overlapped.empty()) return report_end();
+  if (!exit.job_ended) orphan_watch.expect_orphans(exit.job);
+  submitter.submit({.id = exit.job,
+                    .status = exit.status,
+                    .was_told_to_end = exit.was_told_to_end,
+                    .may_have_had_orphans = !exit.job_ended});
+  context.kernel.await_job_end(exit.job, true,
+                               after_earlier_attempts(context.kernel, exit.overlapped, report_end));
 }
 
 Ledger::Token Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience, Answer done,
@@ -334,8 +341,10 @@ Ledger::Token Ledger::get_with_plan(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job(question, patience, std::move(done));
 }
 
-Ledger::Token Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done) {
-  return parts_->query_sender.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
+Ledger::Token Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done,
+                           JobFilter filter) {
+  return parts_->query_sender.ask({.kind = Question::Kind::list, .job = from, .filter = std::move(filter)},
+                                  patience, std::move(done));
 }
 
 Ledger::Token Ledger::await_end(JobId job, Answer done, Urgency urgency) {

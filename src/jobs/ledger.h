@@ -17,6 +17,12 @@ struct JobPage {
   std::optional<JobId> next;  // Where the list goes on, if it does.
 };
 
+// Which records a list has. By default, all.
+struct JobFilter {
+  std::string name;
+  std::optional<JobId> attempts_of;  // That job, and its earlier and later attempts.
+};
+
 // A client of this node, as the ledger is told of it.
 struct Attacher {
   std::uint64_t session = 0;
@@ -31,7 +37,7 @@ enum class Excess : std::uint8_t { none, kept, written };
 struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
   std::function<void(std::string_view line)> log = [](std::string_view) {};
-  Duration retention = 24h;  // Of finished jobs.
+  Duration retention = 14 * 24h;  // Of finished jobs.
   // Of those that have been kept for `least_age`, no more than so many stay. A job that was left detached has
   // told its status to nobody, so more of those do.
   Duration least_age = 10min;
@@ -48,6 +54,7 @@ struct LedgerOptions {
   std::size_t page_size = 100;
   // Each user's allowance. etcd holds 2 GiB, and keeps every write for up to ten minutes.
   std::size_t user_bytes_kept = 16 << 20;
+  std::size_t farm_bytes_kept = 256 << 20;  // Of each kind of finished jobs, and of the unfinished.
   std::size_t user_bytes_at_once = 128 << 20, user_bytes_a_second = 1 << 20;
 };
 
@@ -87,7 +94,7 @@ class Ledger {
 
   // These two give `unavailable` after `patience`. The list is in order of IDs, and begins at {}.
   Token get(JobId job, Duration patience, Answer done);
-  Token list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
+  Token list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done, JobFilter filter = {});
   // As `get`, with the latest attachment that has been heard of, which a new one must supersede. Its client
   // has the job already, though the store may have stalled.
   Token get_to_attach(JobId job, Duration patience, Answer done);

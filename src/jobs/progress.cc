@@ -10,6 +10,7 @@ void Tally::add(const Tally& more) {
   done += more.done;
   failed += more.failed;
   cpu_us += more.cpu_us;
+  enrolled += more.enrolled;
 }
 
 void Tally::raise_to(const Tally& other) {
@@ -17,6 +18,7 @@ void Tally::raise_to(const Tally& other) {
   done = std::max(done, other.done);
   failed = std::max(failed, other.failed);
   cpu_us = std::max(cpu_us, other.cpu_us);
+  enrolled = std::max(enrolled, other.enrolled);
 }
 
 bool Correction::is_better_than(const Correction& other) const {
@@ -39,6 +41,7 @@ Tally Progress::counts() const {
   for (const auto count : {&Tally::begun, &Tally::done, &Tally::failed})
     sum.*count -= std::min(sum.*count, replaced.*count);
   sum.cpu_us = total.cpu_us;
+  sum.enrolled = total.enrolled;
   // `total` has a need that was lost between two nodes as failed, and a correction may have it as well.
   const std::uint64_t most_ends = std::max(sum.begun, total.done + total.failed);
   sum.failed = std::min(sum.failed, most_ends - std::min(most_ends, sum.done));
@@ -57,6 +60,7 @@ void Progress::merge(const Progress& other) {
   failures.by_pid.insert(other.failures.by_pid.begin(), other.failures.by_pid.end());
   is_in_doubt |= other.is_in_doubt;
   stage = std::max(stage, other.stage);
+  closures = std::max(closures, other.closures);
 }
 
 void Activity::add(const Activity& more) {
@@ -64,7 +68,6 @@ void Activity::add(const Activity& more) {
   cores_held += more.cores_held;
   memory_held += more.memory_held;
   memory += more.memory;
-  narrowest = std::min(narrowest, more.narrowest);
 }
 
 }  // namespace vproc

@@ -13,6 +13,7 @@ namespace vproc {
 struct Tally {
   std::uint64_t begun = 0, done = 0, failed = 0;
   std::uint64_t cpu_us = 0;
+  std::uint64_t enrolled = 0;  // Needs. It only shows whether the history has them all.
 
   void add(const Tally& more);
   void raise_to(const Tally& other);
@@ -54,7 +55,11 @@ struct Progress {
   bool is_in_doubt = false;
   std::map<Incarnation, Correction> corrections;  // Of those shares in `departed` that were wrong.
   Stage stage = Stage::unopened;
+  // Odd from when the farm is stopped in good order, with none of its needs running, until it is opened again
+  // with the job still there. Meanwhile `total.begun` is final, whoever is lost.
+  std::uint32_t closures = 0;
 
+  bool was_stopped_in_order() const { return closures % 2 == 1; }
   Tally counts() const;
   void correct(Incarnation node, const Correction& correction);
   void merge(const Progress& other);
@@ -66,7 +71,6 @@ struct Activity {
   std::uint64_t queued = 0;
   std::uint64_t cores_held = 0, memory_held = 0;  // By its needs.
   std::uint64_t memory = 0;                       // Resident bytes of its real programs.
-  std::uint32_t narrowest = UINT32_MAX;           // The fewest cores that any of the queued needs wants.
 
   void add(const Activity& more);
   bool operator==(const Activity&) const = default;

@@ -235,6 +235,10 @@ Collector::Entry& Collector::enter(JobId job) {
 
 void Collector::on_view_change() {
   bury_the_dead();
+  const bool is_open = std::ranges::any_of(roster_.view().members, &Member::is_open);
+  if (std::exchange(is_farm_open_, is_open) != is_open && has_seat_) {
+    for (auto& [job, entry] : jobs_) entry.saving->set_within(0s);
+  }
   const ViewNumber changed_in = roster_.view().seated_in;
   if (std::exchange(seats_changed_in_, changed_in) == changed_in) return;
   bequeath();
@@ -354,6 +358,7 @@ void Collector::save(JobId job, const std::function<void()>& stored) {
     const Progress before = record->progress.or_blank();
     const Summary summary = summarize(entry);
     summary.apply_to(*record);
+    note_closure(entry, *record);
     const bool can_add_nothing = !summary.awaits_reports && !summary.knows_every_node;
     entry.is_submitted = record->ended && (!record->lacks_last_reports() || can_add_nothing);
     // The job's origin may yet write that node's account, and cannot close the record.
@@ -362,6 +367,17 @@ void Collector::save(JobId job, const std::function<void()>& stored) {
     if (stored || record->progress.or_blank() != before)
       ledger_.amend({.id = job, .progress = std::move(record->progress)}, stored);
   });
+}
+
+// No need begins while no node is open. A job that has no share left here was lost when the farm stopped.
+void Collector::note_closure(const Entry& entry, JobRecord& record) const {
+  Progress& progress = record.progress.ensure();
+  const bool is_at_rest = progress.total.begun == progress.total.done + progress.total.failed;
+  const bool is_news = progress.was_stopped_in_order()
+                           ? is_farm_open_ && !entry.shares.empty()
+                           : is_stopping_ && !is_farm_open_ && !record.ended && is_at_rest &&
+                                 entry.knows_every_node && entry.unheard.empty();
+  if (is_news) ++progress.closures;
 }
 
 bool Collector::owes_counts() const {

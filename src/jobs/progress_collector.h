@@ -90,6 +90,7 @@ class Collector {
   Summary summarize(const Entry& entry) const;
   void save_within(Entry& entry, Duration delay) const;
   void save(JobId job, const std::function<void()>& stored = nullptr);
+  void note_closure(const Entry& entry, JobRecord& record) const;
   void save_before_reply(Entry& entry, std::uint64_t ends, std::uint64_t held);
   void note_saved(std::uint64_t held);
   void release(std::uint64_t held);
@@ -108,6 +109,7 @@ class Collector {
   Ledger& ledger_;
   WallTime born_;
   bool has_seat_;
+  bool is_farm_open_ = true;  // Some node is.
   bool is_stopping_ = false;
   ViewNumber seated_in_, seats_changed_in_ = 0;
   std::map<JobId, Entry> jobs_;

@@ -29,6 +29,10 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
     ++change(process.job().id, 0s).share.tally.begun;
     note_running(process);
   });
+  add_listener(hooks.enrolled, [this](const Vproc& process, const Attempt& entry) {
+    announce_needs(process.job().id);
+    if (entry.kind == Attempt::Kind::enrolled) ++change(process.job().id, room_delay).share.tally.enrolled;
+  });
   add_listener(hooks.unmet, [this](const Vproc& process, const Attempt& attempt) {
     announce_needs(process.job().id);
     if (!attempt.started) ++change(process.job().id, 0s).share.tally.begun;
@@ -40,8 +44,10 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
   add_listener(hooks.arrived, [this](const Vproc& process, const std::string&) { note_running(process); });
   add_listener(hooks.departed, [this](const Vproc& process) { note_gone(process, Outcome::Kind::left); });
   add_listener(hooks.changed, [this](JobId job) { announce_needs(job); });
-  add_listener(hooks.granted,
-               [this](JobId job, Incarnation host) { change(job, room_delay).news.hosts.insert(host); });
+  // A node that has only offered room may be drained and gone before it has anything to report.
+  add_listener(kernel.hooks().leaving, [this](const Vproc& process, Incarnation host) {
+    if (room::room_of(process)) change(process.job().id, room_delay).news.hosts.insert(host);
+  });
   add_listener(kernel.hooks().metered,
                [this](const Vproc& process, std::uint64_t cpu_us, std::int64_t memory) {
                  note_use(process.job().id, cpu_us, memory);
@@ -110,8 +116,7 @@ void Reporter::look_at_room(JobId job, Activity& activity) const {
   for (const auto& [id, hold] : room_.holds().all()) {
     if (hold.demand.job == job && !hold.tenants.empty()) held = held + hold.amount;
   }
-  activity = {room_.queue().size_of(job), held.cores, held.memory, activity.memory,
-              room_.queue().narrowest_of(job)};
+  activity = {room_.queue().size_of(job), held.cores, held.memory, activity.memory};
 }
 
 bool Reporter::is_blocked(const room::Hold& hold) const {

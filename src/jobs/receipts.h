@@ -1,38 +1,30 @@
-// A node's part in the receipts of `need -o` (streams/receipt.h). It makes those of commands that succeed
-// here. A coordinator also removes a job's folder of them, when the record of its last attempt expires.
+// What the ledger does for the needs that have outputs (frames/outcomes.h). A coordinator also removes a
+// job's folder of receipts and checkpoints, when the record of its last attempt expires.
 #pragma once
 
 #include <deque>
 
 #include "base/lifetime.h"
+#include "frames/outcomes.h"
 #include "jobs/ledger.h"
-#include "streams/file_system.h"
-#include "streams/receipt.h"
 
 namespace vproc {
 
 class Receipts {
  public:
-  // Takes KernelHooks::record_end and issue_receipts, and Ledger::on_expired.
+  // Takes what frames::Outcomes does, and Ledger::on_expired.
   Receipts(Kernel& kernel, Ledger& ledger, FileSystem& files);
 
  private:
-  using Stamped = std::function<void(const Vproc& ended, const OrErrno<local::Reply>&)>;
-  using DrawnUp = std::function<void(std::optional<std::string> receipt)>;
-
-  void end_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done);
-  void stamp_outputs(const Vproc& process, const Pledge& pledge, const Stamped& then);
-  void finish_run(const Vproc& process, Status status, const Pledge& pledge, const DrawnUp& done);
-  void compare_inputs(const Vproc& process, const Pledge& pledge, const DrawnUp& done);
-  void draw_up(const Vproc& process, const Pledge& pledge, const DrawnUp& done);
-  void keep_output(const Vproc& process, std::function<void()> kept);
-  void issue(const Vproc& last, const KernelHooks::Receipts& receipts, std::function<void()> done);
+  void keep_output(JobId job, std::function<void()> kept);
+  void remove_at_end(const Job& job, const local::Checkpoint& folder);
   void remove_next();
 
-  Kernel& kernel_;
   Ledger& ledger_;
   FileSystem& files_;
+  frames::Outcomes outcomes_;
   std::deque<JobId> with_lasting_output_;            // The latest whose records are known to say so.
+  std::map<JobId, std::set<std::string>> loose_;     // Checkpoints that no folder of their job's holds.
   std::deque<std::pair<Job, std::string>> expired_;  // Folders and their owners. The first is being removed.
   Lifetime lifetime_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/invariant.h"
+#include "frames/survivors.h"
 #include "jobs/request_ids.h"
 
 namespace vproc {
@@ -11,10 +12,13 @@ namespace {
 constexpr Duration pause = 1s;
 constexpr Duration gap_between_starts = 2ms;
 constexpr Duration resumers_patience = 10s;
+constexpr std::size_t longest_redone_name = 220;
 
 std::optional<std::string> objection_to_resuming(const JobRecord& job) {
   const auto number = job.id.number;
-  if (!job.is_resumable()) return "only a job that was started with --detach and --retry can be resumed";
+  if (!job.background) return "only a job that was started with --detach can be resumed";
+  if (!job.is_resumable())
+    return "its request was not kept, since its environment was too long or an earlier release began it";
   if (job.is_owed_rerun() && job.is_stopped())
     return fmt::format("job {0} is stopped: 'vp kill -s CONT --job {0}' lets it run again", number);
   if (job.is_owed_rerun()) return fmt::format("job {} is about to be run again by itself", number);
@@ -49,30 +53,40 @@ void Reruns::find_latest(JobId job, Duration patience, const Ledger::Answer& don
   });
 }
 
-void Reruns::resume(JobId job, Uid caller, const UsersGroups& groups, Resumed done) {
+void Reruns::resume(JobId job, const Resumer& caller, Resumed done) {
+  const auto is_too_long = [](const Redo& redo) { return redo.name.size() > longest_redone_name; };
+  if (caller.redos.size() > most_redos || std::ranges::any_of(caller.redos, is_too_long))
+    return done(tl::unexpected(
+        Refusal{Error::refused, fmt::format("--redo may name {} ranges of frames", most_redos)}));
   ledger_.get(job, resumers_patience, [=, this](Result<JobRecord> record) {
     if (!record) return done(tl::unexpected(Refusal{record.error()}));
-    if (!may_control(caller, record->uid)) return done(tl::unexpected(Refusal{Error::not_permitted}));
+    if (!caller.is_operator && !may_control(caller.uid, record->uid))
+      return done(tl::unexpected(Refusal{Error::not_permitted}));
     const bool was_asked = record->resumes % 2 == 1;
     if (record->successor && !was_asked && record->background)
-      return resume(*record->successor, caller, groups, done);
-    if (was_asked) return await_successor(record->id, record->resumes, done);
+      return resume(*record->successor, caller, done);
+    if (was_asked) return await_successor(record->id, record->resumes, caller.redos, done);
     if (const auto objection = objection_to_resuming(*record))
       return done(tl::unexpected(Refusal{Error::refused, *objection}));
     ++record->resumes;
-    record->resumers_groups = caller == record->uid ? std::optional(groups) : std::nullopt;
+    record->redos = caller.redos;
+    record->resumers_groups = caller.uid == record->uid ? std::optional(caller.groups) : std::nullopt;
+    record->resumer = caller.uid;
     if (record->is_stopped()) ++record->stops;  // It was stopped, and then killed.
     ledger_.amend(*record, [=, this, id = record->id, resumes = record->resumes] {
-      await_successor(id, resumes, done);
+      await_successor(id, resumes, caller.redos, done);
     });
   });
 }
 
-void Reruns::await_successor(JobId job, std::uint32_t resumes, Resumed done) {
+void Reruns::await_successor(JobId job, std::uint32_t resumes, const std::vector<Redo>& redos, Resumed done) {
   ledger_.await_rerun(job, [=, this](const Result<JobRecord>& record) {
     if (!record) return done(tl::unexpected(Refusal{record.error()}));
+    if (record->successor && !redos.empty() && record->redos != redos)
+      return done(
+          tl::unexpected(Refusal{Error::refused, "another has just resumed it, without that --redo"}));
     if (record->successor) return done(*record->successor);
-    if (record->resumes <= resumes) return await_successor(job, resumes, done);
+    if (record->resumes <= resumes) return await_successor(job, resumes, redos, done);
     std::string reason = "it was killed before it could be run again";
     for (const Notice& notice : record->notices.all()) {
       if (notice.text.starts_with(cannot_run_again)) reason = notice.text;
@@ -108,13 +122,46 @@ void Reruns::see_to_end(const JobRecord& job) {
 // It is repeated, since what a need leaves behind is no longer part of it.
 void Reruns::sweep(JobId job) {
   sweep_timer_.set_within(pause);
-  if (std::exchange(owed_.at(job).is_being_swept, true)) return;
+  Owed& owed = owed_.at(job);
+  if (std::exchange(owed.is_being_swept, true)) return;
+  const auto swept = [this, job, term = term_](bool may_overlap = false) {
+    if (term != term_ || !owed_.contains(job)) return;
+    owed_.at(job).is_being_swept = false;
+    if (!may_overlap) return;
+    owed_.at(job).overlap = Owed::Overlap::possible;
+    start_timer_.set_within(gap_between_starts);
+  };
+  const JobRecord* record = ledger_.find_as_first(job);
+  if (record != nullptr && record->may_overlap && record->is_due_to_rerun() &&
+      owed.overlap == Owed::Overlap::not_yet)
+    return sweep_for_overlap(*record, swept);
+  spare_only_needs(job, swept);
+}
+
+void Reruns::spare_only_needs(JobId job, std::function<void()> done) {
   const Kill kill{.target = Scope::of(job),
                   .info = {.signal = SIGKILL, .uid = root_uid, .spares_running_needs = true}};
   const RequestId id{request_named(std::string_view("rerun"), job, roster_.self(), term_).caller, ++sweeps_};
-  kernel_.kill(id, kill, [this, job, term = term_](Result<>) {
-    if (term == term_ && owed_.contains(job)) owed_.at(job).is_being_swept = false;
+  kernel_.kill(id, kill, [done = std::move(done)](Result<>) { done(); });
+}
+
+void Reruns::sweep_for_overlap(const JobRecord& lost, std::function<void(bool)> done) {
+  const auto listed = [done = std::move(done), awaits_earlier = !lost.overlapped.empty()](
+                          const std::optional<frames::Remains>& left) {
+    done(left && !left->has_unknown_effect && (left->processes != 0 || awaits_earlier));
+  };
+  spare_only_needs(lost.id, [this, job = lost.id, listed] { frames::list_remains(kernel_, {job}, listed); });
+}
+
+std::vector<JobId> Reruns::unfinished_attempts(const JobRecord& last) const {
+  if (last.ended) return {};
+  std::vector<JobId> attempts = last.overlapped;
+  std::erase_if(attempts, [this](JobId attempt) {
+    const JobRecord* record = ledger_.find_as_first(attempt);
+    return record != nullptr && record->ended;
   });
+  attempts.push_back(last.id);
+  return attempts;
 }
 
 void Reruns::sweep_all() {
@@ -129,26 +176,38 @@ void Reruns::start_next() {
   const Instant now = timers_.now();
   const auto rank = [&](const auto& entry) {
     const Owed& owed = entry.second;
-    return std::tuple(!owed.has_ended, std::max(owed.start_at, now), owed.user <= last_user_, owed.user,
+    return std::tuple(!owed.may_start(), std::max(owed.start_at, now), owed.user <= last_user_, owed.user,
                       owed.start_at);
   };
   const auto next = std::ranges::min_element(owed_, {}, rank);
-  if (next == owed_.end() || !next->second.has_ended) return;
+  if (next == owed_.end() || !next->second.may_start()) return;
   Owed& owed = next->second;
   start_timer_.set(std::max(owed.start_at - now, gap_between_starts));
   if (owed.start_at > now) return;
   last_user_ = owed.user;
   owed.delay = std::clamp(2 * owed.delay, gap_between_starts, pause);
   owed.start_at = now + owed.delay;
-  if (start(next->first)) owed_.erase(next);
+  if (!start(next->first)) return;
+  // What is left of it must still be swept.
+  if (owed.overlap == Owed::Overlap::possible) owed.overlap = Owed::Overlap::not_yet;
+  if (owed.has_ended) owed_.erase(next);
 }
 
 // Both records change in one turn, and so reach each coordinator together.
 bool Reruns::start(JobId job) {
+  if (settled_.contains(job)) return false;
   std::optional<JobRecord> news = ledger_.due_to_rerun(job);
   if (!news) return true;
-  const auto successor = news->ended ? start_(*news) : tl::unexpected(Refusal{Error::unavailable});
+  const bool overlaps = !news->ended && owed_.at(job).overlap == Owed::Overlap::possible;
+  const auto successor =
+      news->ended || overlaps ? start_(*news) : tl::unexpected(Refusal{Error::unavailable});
   if (!successor && successor.error().error != Error::refused) return false;
+  // The reason may have passed by the time that its needs have ended.
+  if (!successor && overlaps) {
+    owed_.at(job).overlap = Owed::Overlap::refused;
+    return false;
+  }
+  if (overlaps) RARE("an attempt begins beside the last one's needs");
   if (!successor) {
     std::optional<Instant>& first = owed_.at(job).first_refused;
     first = first.value_or(timers_.now());

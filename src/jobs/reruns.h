@@ -2,9 +2,12 @@
 // coordinator does it, from the plan on the job's record, so it depends on no client and on no particular
 // node.
 //
-// Invariant: attempts never overlap. Of one that has lost its first process, the needs that are running may
-// finish, and all else is killed. The next begins once no process is left. So it is for a job in the
-// foreground too, whose client then asks for the next.
+// Of an attempt that has lost its first process, the needs that are running may finish, and all else is
+// killed. The next begins once no process is left. So it is for a job in the foreground too, whose client
+// then asks for the next.
+//
+// With JobRecord::may_overlap it begins as soon as all that is left is under needs that have -o. Its own
+// needs then keep clear of those (frames/survivors.h). models/receipts.py has the rules.
 #pragma once
 
 #include <functional>
@@ -19,9 +22,16 @@ namespace vproc {
 
 inline constexpr std::string_view cannot_run_again = "the job cannot be run again: ";
 
+inline bool is_held_by_stop(const JobRecord& job) { return job.is_stopped() || job.client.is_stopped(); }
+// To ask for the next attempt. If it is known to have exited, that attempt has been called off.
+inline bool may_client_return(const JobRecord& ended, const LedgerOptions& options) {
+  const Duration window = is_held_by_stop(ended) ? options.stopped_window : options.silent_window;
+  return !ended.client.is_detached() && options.wall_clock() - *ended.ended < window;
+}
+
 class Reruns {
  public:
-  // Starts a job from the plan of one that has ended, and opens its record. `refused` comes with the reason.
+  // Starts a job from the plan of its last attempt, and opens its record. `refused` comes with the reason.
   // After another error it is asked again.
   struct Refusal {
     Error error;
@@ -38,24 +48,40 @@ class Reruns {
   // As Ledger::get, for the last of the job's successors.
   void find_latest(JobId job, Duration patience, const Ledger::Answer& done);
 
+  // Kills all of a lost attempt but its running needs. Then gives whether all of those have -o, and the
+  // attempt may be long in ending: for them, or for the attempts that it has overlapped.
+  void sweep_for_overlap(const JobRecord& lost, std::function<void(bool)> done);
+  // For `Start`: this attempt and those that it has overlapped, unless they have ended.
+  std::vector<JobId> unfinished_attempts(const JobRecord& last) const;
+
   // See client::RunJobAgain.
   using Resumed = std::function<void(tl::expected<JobId, Refusal>)>;
-  void resume(JobId job, Uid caller, const UsersGroups& groups, Resumed done);
+  struct Resumer {
+    Uid uid{};
+    UsersGroups groups;
+    bool is_operator = false;
+    std::vector<Redo> redos;
+  };
+  void resume(JobId job, const Resumer& caller, Resumed done);
 
  private:
   struct Owed {
     Uid user{};
     Ledger::Token question{};
     bool has_ended = false, is_being_swept = false;
+    enum class Overlap : std::uint8_t { not_yet, possible, refused } overlap = Overlap::not_yet;
     Instant start_at{};
     Duration delay{};  // After the last try.
     std::optional<Instant> first_refused;
+
+    bool may_start() const { return has_ended || overlap == Overlap::possible; }
   };
 
-  void await_successor(JobId job, std::uint32_t resumes, Resumed done);
+  void await_successor(JobId job, std::uint32_t resumes, const std::vector<Redo>& redos, Resumed done);
   void end_unless_script_is_lost(const Vproc& attempt);
   void see_to_end(const JobRecord& job);
   void sweep(JobId job);
+  void spare_only_needs(JobId job, std::function<void()> done);
   void sweep_all();
   void start_next();
   bool start(JobId job);

@@ -7,12 +7,14 @@
 #include <boost/endian/conversion.hpp>
 #include <system_error>
 
+#include "frames/kept_notes.h"
+#include "jobs/last_attempt.h"
 #include "jobs/request_ids.h"
 
 namespace vproc {
 namespace {
 
-constexpr Duration removal_patience = 1s, list_patience = 30s, look_interval = 50ms;
+constexpr Duration removal_patience = 1s, list_patience = 30s, look_interval = 50ms, pause_in_shortage = 1s;
 
 struct MakeScratch {
   static constexpr std::string_view name = "MakeScratch";
@@ -100,11 +102,16 @@ void ScratchFolders::make(const JobRecord& job, const Job& owner, std::function<
     return done();
   }
   if (kernel_.hooks().ties != nullptr) done = at_most_a_second(std::move(done));
-  const auto made = [this, job, done = std::move(done)](const OrErrno<local::Reply>& reply) {
+  const auto made = [this, job, owner, done = std::move(done)](const OrErrno<local::Reply>& reply) {
+    if (!reply && (reply.error() == ENOSPC || reply.error() == EDQUOT)) {
+      make_later(job, owner);
+      return done();
+    }
+    shortages_.erase(job.id);
     if (reply) {
       inodes_[job.id] = reply->inode;
-      const auto on_end = [this, job](const Result<JobRecord>&) {
-        if (inodes_.contains(job.id)) await_removal(job, [] {});
+      const auto on_end = [this, job](const Result<JobRecord>& ended) {
+        if (inodes_.contains(job.id)) await_removal(ended.value_or(job), [] {});
       };
       ledger_.await_end(job.id, on_end, Urgency::lazy);
       return done();
@@ -120,9 +127,28 @@ void ScratchFolders::make(const JobRecord& job, const Job& owner, std::function<
   files_.tend(owner, local::MakeFolder{job.scratch->path, marker_of(job)}, lifetime_.guard(made));
 }
 
+// The job runs meanwhile, and those that use the folder wait. One of them may be the first to find room, so
+// the last try comes after the job's end.
+void ScratchFolders::make_later(const JobRecord& job, const Job& owner) {
+  const auto [entry, is_new] = shortages_.try_emplace(job.id);
+  if (entry->second.was_last_try) return void(shortages_.erase(entry));
+  if (is_new) {
+    entry->second.timer.emplace(timers_, [=, this, &shortage = entry->second] {
+      shortage.was_last_try = shortage.has_job_ended;
+      make(JobRecord(job), Job(owner), [] {});
+    });
+    const auto on_end = [this, id = job.id](const Result<JobRecord>&) {
+      if (shortages_.contains(id)) shortages_.at(id).has_job_ended = true;
+    };
+    ledger_.await_end(job.id, on_end, Urgency::lazy);
+  }
+  entry->second.timer->set(pause_in_shortage);
+}
+
 void ScratchFolders::await_removal(const JobRecord& job, std::function<void()> done) {
   if (!job.scratch) return done();
-  if (const auto made = inodes_.extract(job.id)) return remove(job, made.mapped(), std::move(done));
+  if (const auto made = inodes_.extract(job.id))
+    return remove_unless_kept(job, made.mapped(), std::move(done));
   const bool is_under_way = removals_.contains(job.id);
   wait_for(job.id, std::move(done));
   if (!is_under_way) watch(job, removal_patience / look_interval);
@@ -143,6 +169,20 @@ void ScratchFolders::remove(const JobRecord& job, std::optional<std::uint64_t> i
   wait_for(job.id, std::move(done));
   files_.tend(job.owner_of(*job.scratch), local::Remove{job.scratch->path, inode, marker_of(job)},
               lifetime_.guard([this, id = job.id](const auto&) { conclude(id); }));
+}
+
+// A kept frame may go on using it in the job's later attempts.
+void ScratchFolders::remove_unless_kept(const JobRecord& job, std::optional<std::uint64_t> inode,
+                                        std::function<void()> done) {
+  if (!job.background || (!job.successor && !job.is_owed_rerun())) return remove(job, inode, std::move(done));
+  wait_for(job.id, std::move(done));
+  const auto seen = [=, this](const OrErrno<local::Reply>& reply) {
+    if (reply && reply->exist == std::vector<std::uint8_t>{0}) return remove(job, inode, [] {});
+    conclude(job.id);
+    await_last_attempt(ledger_, job.id, [=, this] { remove(job, inode, [] {}); });
+  };
+  const std::string mark = job.scratch->path + std::string(frames::mark_of_kept_frames);
+  files_.tend(job.owner_of(*job.scratch), local::Look{{{Thing::Kind::file, mark}}}, lifetime_.guard(seen));
 }
 
 // Another node removes it.
@@ -180,8 +220,8 @@ void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
       if (!job.scratch || roster_.is_alive(job.scratch->remover)) continue;
       listed.insert(job.id);
       if (!adopted_.insert(job.id).second) continue;
-      ledger_.await_end(job.id, [this, job](const Result<JobRecord>&) {
-        to_remove_.push_back(job);
+      ledger_.await_end(job.id, [this, job](const Result<JobRecord>& ended) {
+        to_remove_.push_back(ended.value_or(job));
         if (to_remove_.size() == 1) remove_next_adopted();
       });
     }
@@ -194,7 +234,7 @@ void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
 
 // One at a time, since the dead node may have begun a thousand jobs, and each removal acts as another user.
 void ScratchFolders::remove_next_adopted() {
-  remove(to_remove_.front(), std::nullopt, [this] {
+  remove_unless_kept(to_remove_.front(), std::nullopt, [this] {
     to_remove_.pop_front();
     if (!to_remove_.empty()) remove_next_adopted();
   });

@@ -3,7 +3,7 @@
 // The folder is made only once the job's record names it, so no failure can leave one that nobody knows of.
 // The node that began the job removes it at the job's end. If that node dies, the first coordinator does
 // instead. It cannot know how far that node got, so a marker beside the folder says that it is still to be
-// removed.
+// removed. One that a kept frame has had stays until the job's last attempt has ended.
 #pragma once
 
 #include <deque>
@@ -25,7 +25,8 @@ class ScratchFolders {
   std::string choose();
   // The same for Job::receipts, which is in `otherwise` if there is no root. Receipts makes and removes it.
   std::string choose_for_receipts(std::string_view otherwise);
-  // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice.
+  // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice,
+  // unless it only lacks room.
   // On a farm `done` waits only a second, and an agent makes the folder if it is used before it is there.
   // If the record names another node as the folder's remover, that makes it, and `done` does not wait.
   // This may start the job's agent, so `owner` must be the very Job that its processes have.
@@ -44,12 +45,19 @@ class ScratchFolders {
     std::vector<std::function<void()>> waiters;
     std::optional<Timer> patience, next_look;
   };
+  struct Shortage {
+    std::optional<Timer> timer;
+    bool has_job_ended = false, was_last_try = false;
+  };
 
   // Gives a function that calls `then`, unless a second has passed, when that has been called anyway.
   std::function<void()> at_most_a_second(std::function<void()> then);
   std::uint64_t next_secret();
+  void make_later(const JobRecord& job, const Job& owner);
   void wait_for(JobId job, std::function<void()> done);
   void remove(const JobRecord& job, std::optional<std::uint64_t> inode, std::function<void()> done);
+  void remove_unless_kept(const JobRecord& job, std::optional<std::uint64_t> inode,
+                          std::function<void()> done);
   void watch(const JobRecord& job, int looks_left);
   void conclude(JobId job);
   void adopt();
@@ -67,6 +75,7 @@ class ScratchFolders {
   std::uint64_t secrets_ = 0;
   std::map<JobId, std::uint64_t> inodes_;  // Of the folders that this node has made, and not begun to remove.
   std::map<JobId, Removal> removals_;
+  std::map<JobId, Shortage> shortages_;
   std::map<std::uint64_t, std::optional<Timer>> deadlines_;
   std::uint64_t last_deadline_ = 0;
   ViewNumber listed_in_ = 0;  // When we last began to look for the jobs of dead nodes.

@@ -50,7 +50,8 @@ Stalls::Stalls(Roster& roster, Timers& timers, Post& post)
 // To every coordinator, since a new view or a suspicion changes which one is asked.
 void Stalls::report(JobId job, std::string_view path) {
   const Report report{job, path.substr(0, longest_path)};
-  for (const NodeId coordinator : roster_.view().coordinators) post_.send(coordinator, report);
+  for (const NodeId coordinator : roster_.view().coordinators)
+    post_.send(coordinator, report, Urgency::prompt, Bearing::none());
 }
 
 void Stalls::age() {

@@ -18,6 +18,18 @@ tl::unexpected<Steering::Refusal> refusal(Error error, std::string reason = {}) 
   return tl::unexpected(Steering::Refusal{error, std::move(reason)});
 }
 
+std::optional<std::string> find_ceiling(const room::SettingsChange& change,
+                                        const room::JobSettings& settings) {
+  using room::JobSettings;
+  if (change.priority && JobSettings::exceeds(*change.priority, settings.highest_priority.value))
+    return fmt::format("its priority to {}", *settings.highest_priority.value);
+  if (change.cores && JobSettings::exceeds(*change.cores, settings.most_cores.value))
+    return fmt::format("its limit to {} cores", *settings.most_cores.value);
+  if (change.memory && JobSettings::exceeds(*change.memory, settings.most_memory.value))
+    return fmt::format("its needs' memory to {}", room::describe_size(*settings.most_memory.value));
+  return std::nullopt;
+}
+
 bool may_yet_run(const JobRecord& job) {
   return !job.ended || job.is_lost_with_retries() || job.is_resumable();
 }
@@ -97,7 +109,15 @@ void Steering::change_last_attempt(JobId job, const Order& order, const Done& do
       return done(
           refusal(Error::invalid,
                   "the nodes' clocks are more than a day apart, or the change has no proper revision"));
-    record->settings.apply(order.change, order.revision);
+    if (order.is_operator) {
+      record->settings.apply_as_operator(order.change, order.revision);
+    } else if (const auto ceiling = find_ceiling(order.change, record->settings)) {
+      return done(
+          refusal(Error::not_permitted,
+                  fmt::format("an operator has lowered {}, so only an operator may raise that", *ceiling)));
+    } else {
+      record->settings.apply(order.change, order.revision);
+    }
     publish(record->id, record->settings, done);
   });
 }

@@ -1,1 +1,1 @@
-vproc_library(likeness USES vproc_room vproc_ties vproc_mounts xxhash)
+vproc_library(likeness USES vproc_room vproc_ties vproc_mounts vproc_stored libxxhash.a)

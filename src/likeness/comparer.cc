@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include "likeness/shared_folders.h"
+
 namespace vproc::likeness {
 namespace {
 
@@ -17,6 +19,21 @@ std::string folder_holding(const FileUse& use, const Sighting& seen) {
   const bool is_plain =
       seen.names_left == 1 ? seen.last.path == folder : seen.last.path == path && S_ISREG(seen.type);
   return is_plain && seen.place != 0 ? folder : "";
+}
+
+// A node of each of a few other machines. They follow this one, so that not all its like go to one.
+std::vector<NodeId> possible_refuges(const Roster& roster, const Tags& tags) {
+  constexpr std::size_t most = 16;
+  const std::vector<Member>& members = roster.view().members;
+  std::set<std::string_view> machines{roster.machine()};
+  std::vector<NodeId> nodes;
+  for (std::size_t i = 0; i < members.size() && nodes.size() < most; ++i) {
+    const Member& member = members[(number_of(roster.here()) + i) % members.size()];
+    if (member.takes_needs() && std::ranges::includes(member.capacity.tags, tags) &&
+        machines.insert(member.machine).second)
+      nodes.push_back(member.node);
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -37,6 +54,7 @@ struct Comparer::Told {
   Question question;
   std::optional<Footing> footing;  // Empty if the sender's agent has failed.
   bool is_senders_too = true;  // False from a stand-in that itself differs from what it knows of the model.
+  std::string refusal;         // In place of a footing: why the sender cannot stand in.
 };
 
 // To the node of the sender's ancestor, which outlasts the job's frames.
@@ -53,16 +71,16 @@ struct Comparer::RememberMarks {
   Marks marks;
 };
 
-Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel,
-                   const FarmsMounts& mounts, ties::Places places, Look look, TagsOf tags_of)
+Comparer::Comparer(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, FileSystem& files,
+                   ties::Places places, Look look, TakeStock take_stock, TagsOf tags_of)
     : roster_(roster),
       timers_(timers),
       post_(post),
       kernel_(kernel),
-      mounts_(mounts),
       places_(std::move(places)),
       look_(std::move(look)),
-      tags_of_(std::move(tags_of)) {
+      tags_of_(std::move(tags_of)),
+      log_(roster, timers, files, known_, std::bind_front(&Comparer::find, this), std::move(take_stock)) {
   post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
   post.on<Told>([this](Incarnation from, const Told& told) { on(from.node, told); });
   post.on<RememberMarks>(
@@ -78,37 +96,61 @@ void Comparer::on(Incarnation from, const Ask& ask) {
   Question question = ask.question;
   question.bare_folder = ask.bare_folder;
   question.reads_large_files = ask.reads_large_files;
+  question.wants_links = ModelLog::is_kept_for(ask.job) && ask.is_for_model && !is_model_for(ask.job);
   const Key key{ask.job.id, encode(question)};
-  const auto [answer, is_new] = answers_.try_emplace(key);
-  if (answer->second.footing)
+  const auto [earlier, is_new] = answers_.try_emplace(key);
+  if (earlier->second.footing)
     return post_.send(from,
-                      Told{ask.job.id, ask.question, answer->second.footing, answer->second.is_ours_too});
-  answer->second.askers.push_back(from);
+                      Told{ask.job.id, ask.question, earlier->second.footing, earlier->second.is_ours_too});
+  earlier->second.askers.push_back(from);
   if (!is_new) return;
-  find(ask.job, std::move(question), [this, key, ask](const OrErrno<Footing>& found) {
-    Told told{ask.job.id, ask.question};
-    if (found)
-      told.footing = is_model_for(ask.job) || !ask.is_for_model
-                         ? *found
-                         : known_of(ask.job).as_on_model(ask.job.id, ask.question.file, *found);
-    if (found && encode(*found) != encode(*told.footing))
-      told.is_senders_too = !difference(ask.question, *found, *told.footing);
-    const auto awaited = answers_.extract(key);
-    for (const Incarnation asker : awaited.mapped().askers) post_.send(asker, told);
-    if (!found || !ask.question.is_about_file()) return;
-    answers_[key] = {std::move(told.footing), timers_.now() + answers_life, {}, told.is_senders_too};
-    review_timer_.set_within(review_period);
+  const auto look = [=, this] {
+    find(ask.job, question, [=, this](const OrErrno<Footing>& found) {
+      if (found) return answer(key, ask, question, *found);
+      tell(key, {ask.job.id, ask.question});
+    });
+  };
+  if (is_model_for(ask.job) || !ask.is_for_model) return look();
+  load_log(ask.job, [=, this](const std::optional<ModelLog::Trouble>& trouble) {
+    if (!trouble) return look();
+    tell(key, {.job = ask.job.id, .question = ask.question, .refusal = trouble->why});
   });
 }
 
-bool Comparer::is_in_own_tmp(const Question& question) const {
-  const std::string path = ties::normal_path(question.file.path);
-  return keeps_own_tmp_ && ties::is_replaced(path) && !path.starts_with(ties::shared_memory);
+void Comparer::answer(const Key& key, const Ask& ask, const Question& question, const Footing& found) {
+  Told told{ask.job.id, ask.question, found};
+  if (!ask.is_for_model) return tell(key, told);
+  if (!is_model_for(ask.job)) {
+    told.footing = known_of(ask.job).as_on_model(ask.job.id, question, found);
+    Footing own = found;
+    own.file.links.clear();
+    if (encode(own) != encode(*told.footing))
+      told.is_senders_too = !difference(question, found, *told.footing);
+  }
+  if (!told.is_senders_too) return tell(key, told);
+  log_.add(ask.job, question, found, [=, this](bool may_tell) {
+    tell(key, may_tell ? told : Told{told.job, told.question});
+  });
+}
+
+void Comparer::tell(const Key& key, const Told& told) {
+  const auto awaited = answers_.extract(key);
+  for (const Incarnation asker : awaited.mapped().askers) post_.send(asker, told);
+  if (!told.footing || !told.question.is_about_file()) return;
+  answers_[key] = {told.footing, timers_.now() + answers_life, {}, told.is_senders_too};
+  review_timer_.set_within(review_period);
+}
+
+void Comparer::load_log(const Job& job, ModelLog::Loaded done) {
+  log_.load(job, [this, done = std::move(done)](const std::optional<ModelLog::Trouble>& trouble) {
+    if (!known_.empty()) review_timer_.set_within(idle_review_period);
+    done(trouble);
+  });
 }
 
 bool Comparer::is_needless(const Job& job, const Question& question) const {
   if (is_beyond_doubt(job)) return true;
-  if (!question.is_about_file() || is_in_own_tmp(question)) return false;
+  if (!question.is_about_file()) return false;
   const std::string path = ties::normal_path(question.file.path);
   return !is_compared(path, places_) || !served_folder_of(job.id, path).empty();
 }
@@ -121,14 +163,27 @@ std::string Comparer::served_folder_of(JobId job, std::string_view path) const {
 }
 
 void Comparer::find(const Job& job, Question question, std::function<void(OrErrno<Footing>)> done) {
-  question.job_began_ns = job.began_ns;
-  look_(job, question, lifetime_.guard([this, done = std::move(done)](OrErrno<Footing> found) {
+  // The log leaves out what any of its attempts has changed.
+  if (question.job_began_ns == 0)
+    question.job_began_ns = has_outlived_model(job) ? job.model_log_since_ns : job.began_ns;
+  look_(job, question, lifetime_.guard([this, id = job.id, done = std::move(done)](OrErrno<Footing> found) {
     if (!found) return done(found);
     if (found->folder) found->folder->is_own = places_.is_local(found->folder->path);
     for (Stamp& program : found->programs) program.is_own = !is_compared(program.path, places_);
-    found->file.last.is_own |= !is_compared(found->file.last.path, places_);
+    Stamp& last = found->file.last;
+    last.is_own |= !is_compared(last.path, places_);
+    const auto changes = changes_.find(id);
+    found->file.is_changed_by_other =
+        last.is_recent && (changes == changes_.end() || !changes->second.paths.may_include(last.path));
     done(std::move(found));
   }));
+}
+
+void Comparer::note_change(JobId job, std::string path) {
+  JobsChanges& changes = changes_[job];
+  changes.paths.add(std::move(path));
+  changes.kept_until = timers_.now() + kept_commands_life;
+  review_timer_.set_within(idle_review_period);
 }
 
 const KnownPrograms& Comparer::known_of(const Job& job) {
@@ -139,7 +194,7 @@ const KnownPrograms& Comparer::known_of(const Job& job) {
 
 // All else that is known of a model is lost with the attempt.
 void Comparer::keep_for_later_attempts(const Job& job, const Question& question) {
-  if (job.attempt == 0 || question.command.empty() || job.home != roster_.machine() ||
+  if (job.attempt == 0 || job.has_jury || question.command.empty() || job.home != roster_.machine() ||
       roster_.machines().count() == 1 || !kernel_.hooks().models_programs_seen ||
       kept_.size() >= most_kept_commands)
     return;
@@ -160,6 +215,11 @@ void Comparer::keep_for_later_attempts(const Job& job, const Question& question)
     }
     if (!programs.empty()) kernel_.hooks().models_programs_seen(id, programs);
   });
+}
+
+bool Comparer::has_outlived_model(const Job& job) const {
+  return job.attempt > 1 && ModelLog::is_kept_for(job) && !is_model_for(job) &&
+         choose_model(job, roster_.here()) == nullptr;
 }
 
 Tags Comparer::tags_that_count(const Vproc& process) const {
@@ -226,13 +286,6 @@ const Member* Comparer::first_with(const Tags& tags) const {
   return first != members.end() ? &*first : nullptr;
 }
 
-NodeId Comparer::holder_of_lacked_mount(const Inquiry& inquiry) const {
-  for (const auto& [mount, holder] : mounts_.lacked()) {
-    if (depends_on_mount(inquiry.question, *inquiry.here, mount)) return holder;
-  }
-  return no_node;
-}
-
 // The key is then that of a finding or of an inquiry.
 Comparer::Key Comparer::inquire(const Vproc& process, Question question) {
   question.tags = tags_that_count(process);
@@ -241,7 +294,7 @@ Comparer::Key Comparer::inquire(const Vproc& process, Question question) {
     inquiries_[key] = {process.job(), question, node_of_ancestors(process)};
     review_timer_.set_within(review_period);
     // The model must be asked about any command, and may have an agent to start, as this node may.
-    const Member* model = question.command.empty() || is_model_for(process.job())
+    const Member* model = question.command.empty() || process.job().has_jury || is_model_for(process.job())
                               ? nullptr
                               : choose_model(process.job(), inquiries_[key].ancestors);
     if (model != nullptr) send_question(inquiries_[key], model->node);
@@ -263,12 +316,15 @@ void Comparer::on_looked(const Key& key, OrErrno<Footing> here) {
   inquiry.is_folder_sure = question.is_about_file() || has_sure_folder(*here) ||
                            (here->is_very_folder && folder.path == folder.logical_path);
   const bool is_served_to_all =
-      is_plainly_served(question.file, here->file) && !mounts_.common_mount_of(here->file.last.path).empty();
+      is_plainly_served(question.file, here->file) && is_on_every_worker(here->file.last.path, roster_);
   const bool is_sure = question.is_about_file() ? here->file.last.is_own || is_served_to_all
                                                 : inquiry.is_folder_sure && question.command.empty();
+  if (const Sighting& seen = here->file;
+      question.file.kind == FileUse::Kind::change && !seen.last.is_served && !seen.last.is_own)
+    note_change(key.first, path_without_links(question.file, seen));
   inquiry.here = std::move(*here);
-  if (is_sure && !is_in_own_tmp(question)) return conclude(key, {});
-  if (is_model_for(inquiry.job)) inquiry.source = Source::holder_of_mount;
+  if (is_sure || (is_model_for(inquiry.job) && !ModelLog::would_hold(question, *inquiry.here)))
+    return conclude(key, {});
   if (const auto take = std::exchange(inquiry.take_early_answer, nullptr);
       take && roster_.is_alive(*inquiry.asked))
     return take();
@@ -281,6 +337,7 @@ void Comparer::look_again(const Key& key) {
   question.reads_large_files = inquiry.reads_large_files;
   question.enters_server = inquiry.enters_server;
   inquiry.here.reset();
+  inquiry.jury = {};
   inquiry.asked.reset();
   find(inquiry.job, std::move(question), std::bind_front(&Comparer::on_looked, this, key));
 }
@@ -294,65 +351,112 @@ void Comparer::turn_to(const Key& key, Source source) {
 
 void Comparer::ask(const Key& key) {
   switch (inquiries_.at(key).source) {
-    case Source::model: return ask_model(key);
+    case Source::model: return inquiries_.at(key).job.has_jury ? ask_jury(key) : ask_model(key);
     case Source::first_with_tags: return ask_first_with_tags(key);
-    case Source::holder_of_mount: return ask_holder_of_mount(key);
+    case Source::refuge: return ask_refuge(key);
   }
 }
 
 void Comparer::ask_model(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
-  const Member* model = choose_model(inquiry.job, inquiry.ancestors);
+  const Member* model = is_model_for(inquiry.job) ? nullptr : choose_model(inquiry.job, inquiry.ancestors);
+  if (model == nullptr && ModelLog::is_kept_for(inquiry.job)) return send_question(inquiry, roster_.here());
   const FileUse& file = inquiry.question.file;
-  const Footing as_known = known_of(inquiry.job).as_on_model(key.first, file, *inquiry.here);
+  const Footing as_known = known_of(inquiry.job).as_on_model(key.first, inquiry.question, *inquiry.here);
   if (model == nullptr) return judge(key, as_known, no_node);
   const bool was_alike = inquiry.is_folder_sure && known_.has_all_of(key.first, file, *inquiry.here) &&
                          !difference(inquiry.question, *inquiry.here, as_known);
   const bool is_common = common_folders_.contains({key.first, folder_holding(file, inquiry.here->file)});
-  if ((was_alike || is_common) && roster_.is_suspect(model->node))
-    return turn_to(key, Source::holder_of_mount);
+  if ((was_alike || is_common) && roster_.is_suspect(model->node)) return conclude(key, {});
   send_question(inquiry, model->node);
+}
+
+bool Comparer::awaits_juror(Inquiry& inquiry) const {
+  if (inquiry.asked && roster_.is_alive(*inquiry.asked) && !roster_.is_suspect(inquiry.asked->node) &&
+      timers_.now() < inquiry.asked_at + Jury::patience)
+    return true;
+  inquiry.asked.reset();
+  return false;
+}
+
+// A juror whose mount has stalled is passed over, but somebody must answer.
+void Comparer::ask_jury(const Key& key) {
+  Inquiry& inquiry = inquiries_.at(key);
+  if (awaits_juror(inquiry)) return;
+  const std::vector<const Member*> jurors = jurors_of(inquiry.job, roster_);
+  if (const NodeId next = inquiry.jury.call_next(inquiry.question, *inquiry.here, jurors, roster_);
+      next != no_node)
+    return send_question(inquiry, next);
+  if (inquiry.jury.needs_digests(*inquiry.here) && !std::exchange(inquiry.reads_large_files, true))
+    return look_again(key);
+  const auto [node, footing] = inquiry.jury.find(inquiry.question, *inquiry.here, jurors, roster_);
+  judge(key, footing, node);
 }
 
 void Comparer::ask_first_with_tags(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
   const Member* first = first_with(inquiry.question.tags);
-  if (first == nullptr || first->machine == roster_.machine()) return turn_to(key, Source::holder_of_mount);
+  if (first == nullptr || first->machine == roster_.machine()) return conclude(key, {});
   send_question(inquiry, first->node);
 }
 
-// If the holder has died or lost the mount, the next list will name another.
-void Comparer::ask_holder_of_mount(const Key& key) {
+// A need that has begun holds its room while it waits for more. If such needs went to try machines, they
+// could fill the farm and wait for each other.
+void Comparer::ask_refuge(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
-  const NodeId holder = holder_of_lacked_mount(inquiry);
-  if (holder == no_node) return conclude(key, {});
-  inquiry.here->is_very_folder = false;  // The job may have been submitted in the bare folder.
-  if (roster_.is_up(holder) && !roster_.is_on_this_machine(holder)) send_question(inquiry, holder);
+  if (awaits_juror(inquiry)) return;
+  std::erase_if(inquiry.refuges, [this](NodeId node) { return !roster_.is_up(node); });
+  if (inquiry.refuges.empty()) {
+    Verdict verdict = inquiry.verdict;
+    verdict.is_everywhere = true;
+    verdict.why +=
+        fmt::format(", and no machine was found that is like {}, which has gone", inquiry.job.home);
+    return conclude(key, verdict);
+  }
+  inquiry.reads_large_files = true;
+  send_question(inquiry, inquiry.refuges.back());
+  inquiry.refuges.pop_back();
 }
 
 void Comparer::send_question(Inquiry& inquiry, NodeId to) {
   if (inquiry.asked && roster_.is_alive(*inquiry.asked)) return;
   inquiry.asked = roster_.incarnation_of(to);
+  inquiry.asked_at = timers_.now();
   const bool is_bare = inquiry.here && inquiry.here->file.is_bare;
   const auto bare_folder = static_cast<std::uint32_t>(is_bare ? inquiry.here->file.inodes.size() - 1 : 0);
   post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder, inquiry.reads_large_files,
-                                 inquiry.source == Source::model});
+                                 inquiry.source != Source::first_with_tags});
 }
 
 void Comparer::on(NodeId from, const Told& told) {
   const Key key{told.job, encode(told.question)};
   const auto found = inquiries_.find(key);
-  if (found == inquiries_.end() || !found->second.asked || found->second.asked->node != from) return;
+  if (found == inquiries_.end()) return;
   Inquiry& inquiry = found->second;
+  const bool is_awaited = inquiry.asked && inquiry.asked->node == from;
+  if (inquiry.job.has_jury && inquiry.source == Source::model) {
+    if (is_awaited) inquiry.asked.reset();
+    if (told.footing && inquiry.jury.hear(roster_.find(from)->machine, from, *told.footing)) ask(key);
+    return;
+  }
+  if (!is_awaited) return;
   if (!inquiry.here && told.footing) {
     inquiry.take_early_answer = [this, from, told] { on(from, told); };
     return;
   }
   inquiry.asked.reset();
+  if (inquiry.source == Source::refuge) {
+    if (!told.footing || !told.is_senders_too) return ask(key);
+    inquiry.verdict.model = from;
+    return conclude(key, Verdict(inquiry.verdict));
+  }
+  if (!told.refusal.empty() && inquiry.here) return take_refusal(key, from, told.refusal);
   if (!told.footing) return;  // It is asked again.
-  if (inquiry.source == Source::holder_of_mount)
-    return judge(key, served_part(*told.footing, *inquiry.here), from);
-  if (roster_.find(from)->machine == inquiry.job.home) {
+  if (is_model_for(inquiry.job)) return conclude(key, {});
+  // Marks can show that a machine differs, but do not tell all that the model had.
+  if (!told.is_senders_too && from != roster_.here() && ModelLog::is_kept_for(inquiry.job))
+    return send_question(inquiry, roster_.here());
+  if (!inquiry.job.has_jury && roster_.find(from)->machine == inquiry.job.home) {
     const std::string folder = folder_holding(told.question.file, inquiry.here->file);
     if (!folder.empty() && inquiry.here->file.place == told.footing->file.place)
       common_folders_.emplace(told.job, folder);
@@ -360,7 +464,14 @@ void Comparer::on(NodeId from, const Told& told) {
     if (roster_.is_up(inquiry.ancestors) && inquiry.ancestors != from)
       post_.send(inquiry.ancestors, Remember{told.job, told.question.file, *told.footing});
   }
-  judge(key, *told.footing, told.is_senders_too ? from : no_node);
+  judge(key, *told.footing, told.is_senders_too && from != roster_.here() ? from : no_node);
+}
+
+// If only this machine cannot read the log, another may.
+void Comparer::take_refusal(const Key& key, NodeId from, const std::string& why) {
+  const bool is_everywhere =
+      from != roster_.here() || inquiries_.at(key).job.model_log == ModelLogState::given_up;
+  conclude(key, {.kind = Verdict::Kind::differs, .why = why, .is_everywhere = is_everywhere});
 }
 
 void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
@@ -370,46 +481,30 @@ void Comparer::judge(const Key& key, const Footing& model, NodeId its_node) {
     inquiry.enters_server = model.file.names_left == 0;
     if (inquiry.enters_server) return look_again(key);
   }
-  if (is_plainly_served(inquiry.question.file, inquiry.here->file) && !is_in_own_tmp(inquiry.question))
-    return conclude(key, {});
-  std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
-  if (is_in_own_tmp(inquiry.question) && its_node != no_node)
-    lack = "has a /tmp of its own, since `single_machine` is set";
-  if (inquiry.source == Source::model) inquiry.models_answer.emplace(its_node, model);
-  if (inquiry.source == Source::model && !is_in_own_tmp(inquiry.question) &&
-      is_matter_of_tags(inquiry.question, *inquiry.here, model))
+  if (is_plainly_served(inquiry.question.file, inquiry.here->file)) return conclude(key, {});
+  // No other machine would serve better. It goes home when it reaches for the program.
+  const auto is_at_home = [this](const Stamp& program) { return places_.is_at_home(program.end); };
+  if (std::ranges::any_of(model.programs, is_at_home)) return conclude(key, {});
+  const std::optional<std::string> lack = difference(inquiry.question, *inquiry.here, model);
+  if (inquiry.source == Source::model && is_matter_of_tags(inquiry.question, *inquiry.here, model))
     return turn_to(key, Source::first_with_tags);
-  if (!lack && inquiry.source != Source::holder_of_mount) return turn_to(key, Source::holder_of_mount);
   if (!lack) return conclude(key, {});
   if (needs_digests(*inquiry.here, model) && !std::exchange(inquiry.reads_large_files, true))
     return look_again(key);
-  const std::string& name = its_node != no_node ? roster_.find(its_node)->machine : inquiry.job.home;
-  if (inquiry.source == Source::holder_of_mount) {
-    const auto& answer = inquiry.models_answer;
-    const bool is_model_server =
-        answer && !difference(inquiry.question, answer->second, served_part(model, answer->second));
-    // If the job has run before, the lack is no sign that it was submitted in a bare folder.
-    if (is_model_server) {
-      its_node = answer->first;
-    } else if (inquiry.job.attempt < 2) {
-      its_node = no_node;
-    }
-  }
-  if (inquiry.source == Source::holder_of_mount && its_node == no_node) {
-    return conclude(key,
-                    {.kind = Verdict::Kind::differs,
-                     .why = fmt::format("machine {}, unlike machine {}, {}", roster_.machine(), name, *lack),
-                     .is_model_no_better = true});
-  }
+  const std::string& name = roster_.is_up(its_node) ? roster_.find(its_node)->machine : inquiry.job.home;
   kernel_.add_notice(key.first,
                      {.text = fmt::format("{}: unlike machine {}, it {}", machine_passed_over, name, *lack),
                       .forbids_success = false,
                       .nodes = {roster_.here()}});
-  conclude(key, {.kind = Verdict::Kind::differs,
-                 .why = fmt::format("machine {} {}", roster_.machine(), *lack),
-                 .model = its_node,
-                 .is_in_wrong_folder = has_taken_other_link(*inquiry.here, model),
-                 .is_program_extra = lacks_program(inquiry.question, model)});
+  inquiry.verdict = {.kind = Verdict::Kind::differs,
+                     .why = fmt::format("machine {} {}", roster_.machine(), *lack),
+                     .model = its_node,
+                     .is_in_wrong_folder = has_taken_other_link(*inquiry.here, model),
+                     .is_program_extra = lacks_program(inquiry.question, model)};
+  if (its_node != no_node || !ModelLog::is_kept_for(inquiry.job))
+    return conclude(key, Verdict(inquiry.verdict));
+  inquiry.refuges = possible_refuges(roster_, inquiry.question.tags);
+  turn_to(key, Source::refuge);
 }
 
 void Comparer::conclude(const Key& key, const Verdict& verdict) {
@@ -435,7 +530,10 @@ void Comparer::review() {
   std::erase_if(answers_, [this](const auto& entry) { return entry.second.until <= timers_.now(); });
   std::erase_if(common_folders_, [this](const auto& entry) { return !kernel_.has_processes(entry.first); });
   std::erase_if(kept_, [this](const auto& entry) { return entry.second <= timers_.now(); });
-  known_.keep_only(std::bind_front(&Kernel::has_processes, &kernel_));
+  std::erase_if(changes_, [this](const auto& entry) {
+    return entry.second.kept_until <= timers_.now() && !kernel_.has_processes(entry.first);
+  });
+  known_.keep_only([this](JobId job) { return kernel_.has_processes(job) || log_.is_in_use(job); });
   std::vector<Key> unanswered;
   for (const auto& [key, inquiry] : inquiries_) {
     if (inquiry.here) unanswered.push_back(key);
@@ -447,7 +545,7 @@ void Comparer::review() {
       inquiries_.erase(key);
     }
   }
-  if (!known_.empty() || !kept_.empty()) review_timer_.set(idle_review_period);
+  if (!known_.empty() || !kept_.empty() || !changes_.empty()) review_timer_.set(idle_review_period);
   if (!findings_.empty() || !answers_.empty() || !inquiries_.empty()) review_timer_.set(review_period);
 }
 

@@ -1,7 +1,7 @@
 #include "likeness/footing.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <climits>
@@ -43,6 +43,12 @@ Question Question::about(WorkingFolder folder, std::string_view command, std::st
           std::move(entered_by)};
 }
 
+std::uint64_t Question::key_of_command() const {
+  const std::string words =
+      command.starts_with('/') ? command : command + '\0' + search_path + '\0' + folder.path;
+  return XXH3_64bits(words.data(), words.size());
+}
+
 bool has_sure_folder(const Footing& here) {
   return here.folder && (here.folder->is_own || here.folder->is_served);
 }
@@ -82,31 +88,6 @@ bool is_matter_of_tags(const Question& question, const Footing& here, const Foot
   Footing common = here;
   common.programs.resize(std::min(here.programs.size(), model.programs.size()));
   return lacks_program(question, model) && !difference(common, model);
-}
-
-bool depends_on_mount(const Question& question, const Footing& here, std::string_view mount) {
-  const auto is_inside = [mount](std::string_view path) {
-    return mounts::is_at_or_below(ties::normal_path(path), mount);
-  };
-  if (question.is_about_file()) {
-    const Stamp& found = here.file.last;
-    return !found.is_served && is_inside(found.path + '/' + question.file.path.substr(here.file.length));
-  }
-  if (!has_sure_folder(here) && is_inside(question.folder.path)) return true;
-  if (question.command.find('/') != std::string::npos) return is_inside(question.command);
-  const std::vector<std::string> searched = absl::StrSplit(question.search_path, ':');
-  return std::ranges::any_of(searched, is_inside);
-}
-
-Footing served_part(Footing holder, const Footing& here) {
-  Footing part = here;
-  if (holder.file.last.is_served) part.file = std::move(holder.file);
-  if (holder.folder && holder.folder->is_served) part.folder = std::move(holder.folder);
-  if (!holder.programs.empty() && holder.programs.front().is_served) {
-    part.programs.resize(std::max<std::size_t>(part.programs.size(), 1));
-    part.programs.front() = std::move(holder.programs.front());
-  }
-  return part;
 }
 
 std::optional<std::string> difference(const Footing& here, const Footing& model) {

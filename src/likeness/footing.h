@@ -25,8 +25,10 @@ struct Question {
   bool reads_large_files = false;
   Tags tags;                   // Those of the asker's need, if the model lacks any.
   bool enters_server = false;  // The file is looked at as if it were on the machine's own disk.
+  bool wants_links = false;
 
   bool is_about_file() const { return !file.path.empty(); }
+  std::uint64_t key_of_command() const;  // Of all that decides which file that is. It is stored.
   static Question about(FileUse file);
   static Question about(WorkingFolder folder, std::string_view command, std::string_view search_path);
 };
@@ -52,10 +54,6 @@ bool lacks_program(const Question& question, const Footing& footing);
 // Whether the answer rests on something that the model lacks, and that machines with the asker's tags may
 // have.
 bool is_matter_of_tags(const Question& question, const Footing& here, const Footing& model);
-// Whether a mount at that path would change what this machine has found on its own disk.
-bool depends_on_mount(const Question& question, const Footing& here, std::string_view mount);
-// What `holder` has on file servers, and for the rest what is `here`.
-Footing served_part(Footing holder, const Footing& here);
 // How a machine fails to give what `model` does: the end of a sentence that begins with its name.
 std::optional<std::string> difference(const Footing& here, const Footing& model);
 std::optional<std::string> difference(const Question& question, const Footing& here, const Footing& model);

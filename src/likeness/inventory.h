@@ -13,6 +13,7 @@ struct Line {
   Item item;
   std::uint64_t version = 0;  // Of the thing that has the mark. Unless it is 0, the mark lasts as long.
   Mark mark = no_mark;
+  std::string link_text;  // Only for a model's log.
 };
 
 // For an agent, which gives these lines as they are now, and then any for the neighbours.
@@ -22,6 +23,8 @@ struct Stocktaking {
   std::vector<Line> lines;
   Item newcomer;
   std::uint32_t neighbours = 0;  // All in the newcomer's folder are wanted, unless they are more than this.
+  // Unless it is 0, they are for a model's log, and what the job may have changed since then has no mark.
+  std::int64_t log_since_ns = 0;
 };
 
 class Inventory {

@@ -1,13 +1,16 @@
 #include "likeness/known_programs.h"
 
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <algorithm>
+
+#include "likeness/link_walk.h"
 
 namespace vproc::likeness {
 namespace {
 
-constexpr std::size_t most_of_one_job = 4096, most_marks = 1 << 16;
+constexpr std::size_t most_of_one_job = 1 << 14, most_marks = 1 << 18;
 
 template <class Key, class Value>
 void keep(std::map<Key, Value>& known, const Key& key, const Value& value) {
@@ -17,6 +20,15 @@ void keep(std::map<Key, Value>& known, const Key& key, const Value& value) {
 // A program's stamp is of the file at the end of its links, and tells nothing of a link's own text.
 bool may_be_link_to(const Stamp& program, const Sighting& seen) {
   return seen.type == S_IFLNK && program.end != program.path;
+}
+
+// What a machine would have seen that has something else there.
+void put_in_place(Sighting& seen, const FileUse& file, Stamp thing, std::uint32_t type) {
+  seen.inodes.resize(seen.inodes.size() + (std::exchange(seen.names_left, 0) != 0 ? 1 : 0));
+  seen.length = file.path.size();
+  seen.last = std::move(thing);
+  seen.type = type;
+  seen.place = 0;
 }
 
 }  // namespace
@@ -49,6 +61,23 @@ void KnownPrograms::note(JobId job, const Marks& marks) {
   }
 }
 
+bool KnownPrograms::note(JobId job, const ModelsFacts& facts) {
+  note(job, facts.marks);
+  note(job, FileUse{}, {.programs = facts.programs});
+  for (const auto& [use, seen] : facts.files) note(job, use, {.file = seen});
+  Known& known = jobs_[job];
+  for (const auto& [path, text] : facts.links) keep(known.links, path, text);
+  for (const auto& [key, programs] : facts.commands) keep(known.commands, key, programs);
+  return known.marks.size() < most_marks &&
+         std::max({known.programs.size(), known.files.size(), known.links.size(), known.commands.size()}) <
+             most_of_one_job;
+}
+
+std::optional<ViewNumber> KnownPrograms::log_read_in(JobId job) const {
+  const auto known = jobs_.find(job);
+  return known != jobs_.end() ? known->second.log_read_in : std::nullopt;
+}
+
 Mark KnownPrograms::mark_of(JobId job, ItemKey item) const {
   const auto known = jobs_.find(job);
   if (known == jobs_.end()) return no_mark;
@@ -61,28 +90,78 @@ Mark KnownPrograms::as_on_model(JobId job, const Item& item, Mark own) const {
   if (known == jobs_.end()) return own;
   const auto models = known->second.marks.find(item.key());
   if (models != known->second.marks.end()) return models->second;
-  return known->second.paths.contains(item.path) ? no_mark : own;
+  if (known->second.paths.contains(item.path)) return no_mark;
+  // What is known by another facet may differ.
+  if (item.facet == Facet::disk || item.facet == Facet::filled) return own;
+  return has_something_at(job, item.path) || (own != mark_of_nothing && lacks(job, item.path)) ? no_mark
+                                                                                               : own;
+}
+
+bool KnownPrograms::has_something_at(JobId job, const std::string& path) const {
+  return std::ranges::any_of(std::array{Facet::status, Facet::bytes, Facet::time, Facet::names},
+                             [&](Facet facet) {
+                               return mark_of(job, Item{path, facet}.key()) != no_mark;
+                             });
+}
+
+bool KnownPrograms::lacks(JobId job, std::string_view path) const {
+  const auto& marks = jobs_.at(job).marks;
+  for (; path.size() > 1 && path.starts_with('/'); path = ties::folder_of(path)) {
+    const auto mark = marks.find(Item{std::string(path)}.key());
+    if (mark != marks.end()) return mark->second == mark_of_nothing;
+  }
+  return false;
 }
 
 // Most of the files that a job has read were compared only by their marks.
 void KnownPrograms::heed_marks(JobId job, const FileUse& file, Sighting& seen) const {
-  if (file.kind != FileUse::Kind::read || seen.inodes.empty() || seen.last.is_served) return;
-  const std::string path = ties::normal_path(
-      seen.last.path + '/' + file.path.substr(std::min<std::size_t>(seen.length, file.path.size())));
-  const Mark digest = mark_of(job, Item{path, Facet::bytes}.key());
-  if (digest == no_mark || digest == seen.last.digest) return;
-  seen.inodes.resize(seen.inodes.size() + (std::exchange(seen.names_left, 0) != 0 ? 1 : 0));
-  seen.length = file.path.size();
-  seen.last = {.path = path, .digest = digest};
-  seen.type = S_IFREG;
-  seen.place = 0;
+  if (file.kind == FileUse::Kind::change || seen.inodes.empty() || seen.last.is_own) return;
+  const auto text_of = [&links = jobs_.at(job).links](const std::string& name) {
+    const auto link = links.find(name);
+    return link != links.end() ? link->second : std::string();
+  };
+  const bool has_other_link = std::ranges::any_of(std::exchange(seen.links, {}), [&](const auto& link) {
+    const std::string text = text_of(link.first);
+    return !text.empty() && text != link.second && !is_kept_by_each_machine(link.first);
+  });
+  if (seen.last.is_served) {
+    if (!has_other_link) return;
+    seen.last.path = walk_links(file.path.substr(0, seen.length), /*follows_last=*/true, text_of);
+    seen.inodes.back() = 0;
+    return;
+  }
+  const std::string own = path_without_links(file, seen);
+  std::string path = walk_links(file.path, file.follows_last, text_of);
+  if (!has_other_link && !has_something_at(job, path)) path = own;
+  const bool is_here = seen.names_left == 0;
+  if (const std::string text = file.follows_last ? "" : text_of(path); !text.empty())
+    return put_in_place(seen, file, {.path = path, .digest = XXH3_64bits(text.data(), text.size())}, S_IFLNK);
+  const bool lists = file.kind == FileUse::Kind::list;
+  const Mark digest = mark_of(job, Item{path, lists ? Facet::listing : Facet::bytes}.key());
+  // With this size, a large file that has only been tested is read.
+  if (digest != no_mark && (digest != seen.last.digest || path != own))
+    return put_in_place(seen, file, {.path = path, .size = seen.last.size, .digest = digest},
+                        lists ? S_IFDIR : S_IFREG);
+  if (is_here ? path != own : has_something_at(job, path) && text_of(path).empty())
+    return put_in_place(seen, file, {.path = path}, seen.type);
+  if (is_here && seen.inodes.size() > 1 && !has_something_at(job, path) && lacks(job, path)) {
+    seen.inodes.pop_back();
+    seen.names_left = 1;
+    seen.place = 0;
+  }
 }
 
-Footing KnownPrograms::as_on_model(JobId job, const FileUse& file, Footing footing) const {
+Footing KnownPrograms::as_on_model(JobId job, const Question& question, Footing footing) const {
   const auto known = jobs_.find(job);
   if (known == jobs_.end()) return footing;
-  const auto& [programs, files, paths, marks] = known->second;
+  const FileUse& file = question.file;
+  const auto& [programs, files, paths, marks, links, commands, log_read_in] = known->second;
   heed_marks(job, file, footing.file);
+  if (const auto models = commands.find(question.key_of_command());
+      models != commands.end() && footing.folder) {
+    footing.programs = models->second;
+    footing.lacks_interpreter = false;
+  }
   for (Stamp& program : footing.programs) {
     if (const auto models = programs.find(program.path); models != programs.end()) program = models->second;
   }

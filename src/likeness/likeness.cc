@@ -12,15 +12,13 @@ constexpr std::size_t most_unlike_machines =
 }  // namespace
 
 Likeness::Likeness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room,
-                   FileSystem& files, ties::Places places, Comparer::Look look,
-                   MarkExchange::TakeStock take_stock)
+                   FileSystem& files, ties::Places places, Look look, const TakeStock& take_stock)
     : roster_(roster),
       kernel_(kernel),
       room_(room),
-      farms_mounts_(roster, timers, post),
-      comparer_(roster, timers, post, kernel, farms_mounts_, std::move(places), std::move(look),
+      comparer_(roster, timers, post, kernel, files, std::move(places), std::move(look), take_stock,
                 std::bind_front(&Likeness::tags_of, this)),
-      marks_(roster, timers, post, comparer_, farms_mounts_, std::move(take_stock)),
+      marks_(roster, timers, post, comparer_, take_stock),
       own_mounts_(timers, kernel),
       lock_witnesses_(roster, timers, post, files),
       review_timer_(timers, [this] { review(); }) {}
@@ -36,10 +34,9 @@ Tags Likeness::tags_of(const Vproc& process) const {
 
 std::optional<std::string> Likeness::send_away(Vproc& process, const Verdict& verdict, bool may_roam) {
   if (is_leaving(process.pid())) return std::nullopt;
-  if (verdict.is_model_no_better) {
-    std::string message = verdict.why + ": mount it there, or submit the job on a machine that has it";
-    process.add_notice({message});
-    return message;
+  if (verdict.is_everywhere) {
+    process.add_notice({verdict.why});
+    return verdict.why;
   }
   const auto last_trip = trips_.extract(process.pid());
   if (!last_trip && !verdict.is_in_wrong_folder) {

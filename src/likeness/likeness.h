@@ -13,11 +13,10 @@ namespace vproc::likeness {
 class Likeness {
  public:
   Likeness(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room, FileSystem& files,
-           ties::Places places, Comparer::Look look, MarkExchange::TakeStock take_stock);
+           ties::Places places, Look look, const TakeStock& take_stock);
 
   Comparer& comparer() { return comparer_; }
   MarkExchange& marks() { return marks_; }
-  FarmsMounts& farms_mounts() { return farms_mounts_; }
   OwnMounts& own_mounts() { return own_mounts_; }
   LockWitnesses& lock_witnesses() { return lock_witnesses_; }
 
@@ -45,7 +44,6 @@ class Likeness {
   const Roster& roster_;
   Kernel& kernel_;
   room::Room& room_;
-  FarmsMounts farms_mounts_;
   Comparer comparer_;
   MarkExchange marks_;
   OwnMounts own_mounts_;

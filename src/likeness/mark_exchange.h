@@ -12,12 +12,9 @@ namespace vproc::likeness {
 
 class MarkExchange {
  public:
-  using TakeStock =
-      std::function<void(const Job&, const Stocktaking&, std::function<void(OrErrno<std::vector<Line>>)>)>;
   using Done = std::function<void(const Marks&)>;
 
-  MarkExchange(const Roster& roster, Timers& timers, Post& post, Comparer& comparer,
-               const FarmsMounts& mounts, TakeStock take_stock);
+  MarkExchange(const Roster& roster, Timers& timers, Post& post, Comparer& comparer, TakeStock take_stock);
 
   // `done` is given the item's mark among others. That is `no_mark` if nobody answers, so it is soon called.
   void fetch(const Vproc& process, const MarksWanted& wanted, Done done);
@@ -28,14 +25,14 @@ class MarkExchange {
     std::uint64_t id = 0;
     Job job;
     MarksWanted wanted;
-    std::vector<std::string> lacked;  // The mounts for which the model cannot speak.
   };
   struct Told;
   struct Fetch {
     JobId job;
     Incarnation source;
     NodeId ancestors = no_node;
-    bool is_from_model = false;
+    bool is_from_model = false, is_from_juror = false;
+    Instant began{};
     ItemKey item{};
     std::vector<Done> sharers;
 
@@ -45,14 +42,18 @@ class MarkExchange {
   struct Queue {
     Instant first_asked_at, last_asked_at;
     std::deque<std::pair<Incarnation, Ask>> asks;
-    bool is_taking_stock = false;
+    bool is_busy = false;  // With that, or with the model's log.
   };
   struct Kept {
     Inventory inventory;
     Instant used_at;
   };
 
+  void fetch_from(NodeId source, const Vproc& process, const MarksWanted& wanted, Done done);
+  void fetch_from_jury(const Vproc& process, const MarksWanted& wanted, Done done);
   void on(Incarnation from, const Told& told);
+  void on(Incarnation from, const Ask& ask);
+  bool stands_in(const Ask& ask) const;
   void serve(JobId job);
   void answer_first(Queue& queue, Instant since);
   Inventory& inventory_of(Uid user);
@@ -62,7 +63,6 @@ class MarkExchange {
   Timers& timers_;
   Post& post_;
   Comparer& comparer_;
-  const FarmsMounts& mounts_;
   TakeStock take_stock_;
   std::map<std::uint64_t, Fetch> fetches_;
   std::uint64_t last_id_ = 0;

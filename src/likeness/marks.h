@@ -18,13 +18,15 @@ namespace vproc::likeness {
 // machine's and its time is not.
 inline constexpr std::size_t largest_digested = 1 << 20;
 
+// A model's log stores these, and the keys and marks that come of them.
 enum class Facet : std::uint8_t {
-  status,  // Its type. A file's size and whether it may be run, or a link's text.
-  bytes,   // A small file's digest, as in a Stamp.
-  time,    // A file's status and last change.
-  names,   // Those in a folder.
-  filled,  // Whether a folder has any.
-  disk,    // It has a mark only if no file server can be reached by it, or by a name in it.
+  status,   // Its type. A file's size and whether it may be run, or a link's text.
+  bytes,    // A small file's digest, as in a Stamp.
+  time,     // A file's status and last change.
+  names,    // Those in a folder.
+  filled,   // Whether a folder has any.
+  disk,     // It has a mark only if no file server can be reached by it, or by a name in it.
+  listing,  // A folder's digest, as in a Stamp. It is only taken for a model's log.
 };
 
 using Mark = std::uint64_t;

@@ -56,6 +56,11 @@ Difference difference_in_thing(const FileUse& use, const Sighting& here, const S
 
 }  // namespace
 
+std::string path_without_links(const FileUse& use, const Sighting& seen) {
+  return ties::normal_path(seen.last.path + '/' +
+                           use.path.substr(std::min<std::size_t>(seen.length, use.path.size())));
+}
+
 bool has_same_bytes(const Stamp& here, const Stamp& model) {
   if (here.digest != 0 && model.digest != 0) return here.digest == model.digest;
   return here.size == model.size && here.modified_ns == model.modified_ns;
@@ -120,13 +125,17 @@ bool has_own_copy(const Sighting& model, const Sighting& here) {
   return model.inodes[names - 1] != here.inodes.back() && !(model.is_bare && model.inodes.size() == names);
 }
 
-// What has changed here since the job began may be the job's own doing, which it must go on seeing. An
-// upgrade at that time would reach a job on one machine too.
+// What has changed here since the job began is the job's own doing, which it must go on seeing, or counts as
+// a cache. But a file that the model has had all along, and that something else has changed here, is an
+// upgrade.
 Difference difference(const FileUse& use, const Sighting& here, const Sighting& model) {
   if (here.inodes.empty() || model.inodes.empty() || here.last.is_own || model.last.is_own)
     return std::nullopt;
   if (model.last.is_served) return difference_from_mount(use, here, model);
-  if (here.last.is_served || here.place == model.place || here.last.is_recent) return std::nullopt;
+  const bool is_upgraded =
+      here.is_changed_by_other && here.type == S_IFREG && model.type == S_IFREG && !model.last.is_recent;
+  if (here.last.is_served || here.place == model.place || (here.last.is_recent && !is_upgraded))
+    return std::nullopt;
   const bool enters = here.names_left != 0 || use.kind == Kind::list;
   if (here.is_bare && model.has_filled_folder && enters && is_listing_compared(here.last.path))
     return fmt::format("has nothing in {}", here.last.path);

@@ -1,6 +1,7 @@
 // What a machine has at a path that a process uses, and the rule for when two machines have the same there.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -31,13 +32,16 @@ struct Sighting {
   std::uint32_t type = 0;     // Its S_IFMT bits.
   std::uint32_t entries = 0;  // Of a folder that is listed.
   bool is_runnable = false;
+  bool is_changed_by_other = false;  // It is recent, and the job has not changed it: see changes.h.
   bool is_mount_top = false;
   bool is_bare = false;  // An empty folder with nothing mounted on it.
   // The folder that was asked about has an entry from before the job: see Question::bare_folder.
   bool has_filled_folder = false;
   std::uint64_t place = 0;  // The same only for machines that share one kernel and one copy of the file.
+  std::map<std::string, std::string> links;  // The text of each on its way, if Question::wants_links.
 };
 
+std::string path_without_links(const FileUse& use, const Sighting& seen);
 bool has_same_bytes(const Stamp& here, const Stamp& model);
 
 // False for the kernel's files, and for the places that are declared to be each machine's own.

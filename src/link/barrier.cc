@@ -78,6 +78,7 @@ void Barrier::begin() {
     });
   }
   prerequisites.close();
+  musters_.on_begun();
   done();
 }
 
@@ -86,12 +87,13 @@ void Barrier::advance() {
   if (!std::ranges::all_of(children(), [&](NodeId child) { return recovered_.test(number_of(child)); }))
     return;
   if (parent() == no_node) return settle();
-  post_.send(parent(), Recovered{roster_.view().number});
+  post_.send(parent(), Recovered{roster_.view().number}, Urgency::prompt, Bearing::none());
 }
 
 void Barrier::settle() {
   settled_ = roster_.view().number;
-  for (const NodeId child : children()) post_.send(child, Settled{settled_});
+  for (const NodeId child : children())
+    post_.send(child, Settled{settled_}, Urgency::prompt, Bearing::none());
   musters_.on_settled();
   for (const auto& listener : listeners_) listener();
 }

@@ -79,10 +79,7 @@ struct Links::Peer {
 Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, LinkHooks hooks)
     : roster_(roster), timers_(timers), post_(post), options_(options), hooks_(std::move(hooks)) {
   roster.on_change([this](const ViewChange& change) { forget_the_dead(change); });
-  post.check_acknowledgements_by([this](NodeId node) {
-    const std::size_t index = number_of(node);
-    return index < peers_.size() && peers_[index] != nullptr && peers_[index]->queue.empty();
-  });
+  post.check_acknowledgements_by(unacknowledged_);
   post.check_obstruction_by([this] {
     return std::ranges::any_of(stalls(timers_.now(), long_stall),
                                [this](const Stall& stall) { return is_walled_off(peer_at(stall.peer)); });
@@ -93,6 +90,8 @@ void Links::forget_the_dead(const ViewChange& change) {
   const auto has_died = [&](const Way& way) {
     return way.has_any([&](NodeId relay) { return change.has_died(relay); });
   };
+  if (change.died.none()) return;
+  unacknowledged_ &= ~change.died;
   for (auto& peer : peers_) {
     if (peer != nullptr && change.has_died(peer->who.node)) {
       in_flight_ -= peer->in_flight;
@@ -152,8 +151,9 @@ std::size_t Links::unacknowledged() const {
 std::vector<Stall> Links::stalls(Instant now, Duration least) const {
   std::vector<Stall> stalls;
   if (in_flight_ == 0) return stalls;
-  for (const auto& peer : peers_) {
-    if (peer == nullptr || peer->in_flight == 0 || now - peer->waiting_since < least) continue;
+  for (const NodeId node : nodes_in(unacknowledged_)) {
+    const auto& peer = peers_[number_of(node)];
+    if (peer->in_flight == 0 || now - peer->waiting_since < least) continue;
     const NodeId hop = peer->shared.is_direct() ? peer->doubted.first : peer->shared.first;
     stalls.push_back({peer->who.node, now - peer->waiting_since, hop, peer->is_blocked});
   }
@@ -162,8 +162,8 @@ std::vector<Stall> Links::stalls(Instant now, Duration least) const {
 
 void Links::flush() {
   post_.flush([this](NodeId to, std::string batch) { enqueue(peer_at(to), std::move(batch)); });
-  std::vector<NodeId> expected = post_.take_expected();
-  std::erase(expected, roster_.here());
+  std::vector<std::pair<NodeId, Urgency>> expected = post_.take_expected();
+  std::erase_if(expected, [this](const auto& entry) { return entry.first == roster_.here(); });
   if (options_.grid.is_used(roster_))
     expected_.add(expected);  // Gateways add no crossing, and a corner does.
 }
@@ -174,6 +174,7 @@ void Links::connect_to(NodeId node) {
 }
 
 void Links::enqueue(Peer& peer, std::string batch) {
+  unacknowledged_.set(number_of(peer.who.node));
   std::size_t offset = 0;
   for (; batch.size() - offset > options_.piece_size; offset += options_.piece_size)
     peer.queue.push_back({PacketKind::piece, batch.substr(offset, options_.piece_size)});
@@ -247,6 +248,7 @@ void Links::pay_toll(Peer& peer, std::size_t bytes) {
   const std::size_t before = std::exchange(peer.toll, peer.toll + 1 + bytes / small_piece);
   if (before >= options_.worth_a_connection || peer.toll < options_.worth_a_connection) return;
   RARE("link: a busy pair connects");
+  if (post_.hush_left() != 0s && options_.grid.is_used(roster_)) return post_.expect(peer.who.node);
   connect_to(peer.who.node);
 }
 
@@ -256,6 +258,7 @@ void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
   const auto end = peer.queue.begin() + static_cast<std::ptrdiff_t>(count);
   for (auto piece = peer.queue.begin(); piece != end; ++piece) peer.bytes_in_flight -= cost_of(piece->bytes);
   peer.queue.erase(peer.queue.begin(), end);
+  unacknowledged_[number_of(peer.who.node)] = !peer.queue.empty();
   if (peer.queue.empty() && peer.queue.capacity() > 4) peer.queue.shrink_to_fit();
   peer.in_flight -= count;
   in_flight_ -= count;

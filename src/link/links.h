@@ -148,6 +148,7 @@ class Links {
   LinkOptions options_;
   LinkHooks hooks_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By node; only live incarnations that we have talked to.
+  NodeSet unacknowledged_;                    // Those with a piece in their queue.
   PacketQueue held_, outgoing_;
   LinkCounters counters_;
   std::size_t in_flight_ = 0;  // To all peers.
@@ -169,7 +170,7 @@ class Links {
 
   ExpectedPeers expected_{timers_,
                           {hooks_.is_connected, hooks_.reaches, [this] { return is_farm_slow(); },
-                           [this](NodeId node) { connect_to(node); }}};
+                           [this] { return post_.hush_left(); }, [this](NodeId node) { connect_to(node); }}};
 };
 
 }  // namespace vproc

@@ -11,31 +11,20 @@ constexpr Duration settling_patience = 500ms;
 
 }  // namespace
 
-struct Musters::Call {
-  static constexpr std::string_view name = "MusterCall";
-  ViewNumber view;
-};
-struct Musters::Answer {
-  static constexpr std::string_view name = "MusterAnswer";
-  ViewNumber view;
-};
-
 Musters::Musters(Roster& roster, Timers& timers, Post& post)
     : roster_(roster),
       timers_(timers),
       post_(post),
+      attendance_(roster, post,
+                  [this](NodeId member) {
+                    marshal_.on_answer(member);
+                    if (!reported_.empty() || !partial_.empty()) review_timer_.set_within(0ms);
+                  }),
+      marshal_(roster, timers, post, attendance_),
       call_timer_(timers, [this] { call(); }),
       review_timer_(timers, [this] { review(); }) {
   roster.on_change([this](const ViewChange& change) { on_view(change); });
-  post.on<Call>([this](Incarnation from, Call call) {
-    post_.send(from, Answer{may_answer_for_}, Urgency::prompt, Bearing::none());
-    if (call.view > may_answer_for_) callers_.emplace(call.view, from);
-  });
-  post.on<Answer>([this](Incarnation from, Answer answer) {
-    if (is_over(answer.view)) return;
-    attendance_[from.node].answered_for = answer.view;
-    review_timer_.set_within(0ms);
-  });
+  post.on<MarshalsReport>([this](Incarnation, const MarshalsReport& report) { on(report); });
 }
 
 void Musters::await(ViewNumber view, std::function<void()> done) {
@@ -45,43 +34,97 @@ void Musters::await(ViewNumber view, std::function<void()> done) {
   waiters_.emplace(view, std::move(done));
 }
 
+void Musters::await_some(ViewNumber view, std::vector<NodeId> members, std::function<void()> done) {
+  partial_.push_back({view, std::move(members), std::move(done)});
+  review_timer_.set_within(0ms);
+}
+
 void Musters::rebuild(ViewNumber since, std::function<void()> done) {
   await(since, [this, done = std::move(done)] { await(ended_in_, done); });
 }
 
 // A view cannot settle while one of its members is silent.
 void Musters::call_soon() {
-  const auto is_silent = [this](const Member& member) { return roster_.is_suspect(member.node); };
-  const bool is_hopeless = std::ranges::any_of(roster_.view().members, is_silent);
+  const bool is_hopeless = (roster_.up() & roster_.suspects()).any();
   const Duration patience_left = std::max<Duration>(view_began_ + settling_patience - timers_.now(), 0ms);
   call_timer_.set_within(is_hopeless ? 0ms : patience_left);
   review_timer_.set_within(0ms);
 }
 
 // The view for which it must have answered before that muster is over, or 0.
-ViewNumber Musters::owed_by(const Member& member, ViewNumber muster) const {
-  if (std::ranges::count(coordinators_, member.node) != 0) return std::max(muster, seats_changed_in_);
-  return member.since <= muster ? muster : 0;
+ViewNumber Musters::owed_by(NodeId node, ViewNumber muster) const {
+  if (!roster_.is_up(node)) return 0;
+  if (std::ranges::count(coordinators_, node) != 0) return std::max(muster, seats_changed_in_);
+  return roster_.find(node)->since <= muster ? muster : 0;
 }
 
-void Musters::call() {
-  if (waiters_.empty()) return;
-  for (const Member& member : roster_.view().members) {
-    const ViewNumber owed = owed_by(member, waiters_.rbegin()->first);
-    Attendance& attendance = attendance_[member.node];
-    if (owed <= std::max(attendance.called_for, attendance.answered_for)) continue;
-    attendance.called_for = owed;
-    post_.send(member.node, Call{owed}, Urgency::prompt, Bearing::none());
+std::vector<NodeId> Musters::to_call(const std::vector<NodeId>& named) const {
+  std::vector<NodeId> nodes = named;
+  nodes.insert(nodes.end(), coordinators_.begin(), coordinators_.end());
+  nodes.push_back(roster_.here());
+  return nodes;
+}
+
+// The last coordinator that is heard, since the first has the most to do after a death.
+Incarnation Musters::choose_marshal() const {
+  NodeId chosen = roster_.heard_coordinator();
+  for (const NodeId node : coordinators_) {
+    if (roster_.is_up(node) && !roster_.is_suspect(node)) chosen = node;
+  }
+  return roster_.incarnation_of(chosen);
+}
+
+void Musters::call_each(const std::vector<NodeId>& named, ViewNumber muster) {
+  for (const NodeId node : to_call(named)) {
+    if (const ViewNumber owed = owed_by(node, muster); owed != 0) attendance_.call(node, owed);
   }
 }
 
-bool Musters::is_answered(ViewNumber muster) {
-  return std::ranges::all_of(roster_.view().members, [&](const Member& member) {
-    return attendance_[member.node].answered_for >= owed_by(member, muster);
-  });
+void Musters::call() {
+  for (auto next = waiters_.begin(); next != waiters_.end(); next = waiters_.upper_bound(next->first)) {
+    const ViewNumber view = next->first;
+    const auto report = reported_.lower_bound(view);
+    call_each(report != reported_.end() ? report->second : std::vector<NodeId>(), view);
+    if (report != reported_.end()) continue;
+    call_timer_.set_within(settling_patience);  // Nothing announces that the marshal has become a suspect.
+    Incarnation& marshal = asked_[view];
+    if (marshal != Incarnation() && roster_.is_alive(marshal) && !roster_.is_suspect(marshal.node)) continue;
+    // An answer from before this node's admission does not speak of it.
+    if (const Incarnation chosen = choose_marshal(); std::exchange(marshal, chosen) != chosen)
+      post_.send(chosen, AskMarshal{std::max(view, roster_.self().since)}, Urgency::prompt, Bearing::none());
+  }
+}
+
+void Musters::on(const MarshalsReport& report) {
+  if (is_over(report.view)) return;
+  reported_.try_emplace(report.view, report.except);
+  call();
+  review_timer_.set_within(0ms);
+}
+
+bool Musters::is_answered(ViewNumber muster) const {
+  const auto report = reported_.lower_bound(muster);
+  return report != reported_.end() && have_answered(report->second, muster);
+}
+
+bool Musters::have_answered(const std::vector<NodeId>& named, ViewNumber muster) const {
+  return std::ranges::all_of(
+      to_call(named), [&](NodeId node) { return attendance_.has_answered(node, owed_by(node, muster)); });
+}
+
+void Musters::review_partial() {
+  for (Partial& muster : std::exchange(partial_, {})) {
+    if (is_over(muster.view) || have_answered(muster.members, muster.view)) {
+      muster.done();
+    } else {
+      call_each(muster.members, muster.view);
+      partial_.push_back(std::move(muster));
+    }
+  }
 }
 
 void Musters::review() {
+  review_partial();
   while (!waiters_.empty() && is_answered(waiters_.begin()->first)) {
     RARE("a muster ends before the view has settled");
     end(waiters_.begin()->first);
@@ -91,16 +134,11 @@ void Musters::review() {
 void Musters::end(ViewNumber view) {
   over_ = view;
   ended_in_ = roster_.view().number;
+  asked_.erase(asked_.begin(), asked_.upper_bound(view));
+  reported_.erase(reported_.begin(), reported_.upper_bound(view));
   while (!waiters_.empty() && is_over(waiters_.begin()->first)) waiters_.extract(waiters_.begin()).mapped()();
-}
-
-void Musters::let_answer(ViewNumber view) {
-  if (view <= may_answer_for_) return;
-  may_answer_for_ = view;
-  // A caller that asked about a later view may be waiting for this one too.
-  for (const auto& [wanted, caller] : callers_)
-    post_.send(caller, Answer{view}, Urgency::prompt, Bearing::none());
-  callers_.erase(callers_.begin(), callers_.upper_bound(view));
+  if (waiters_.empty()) call_timer_.cancel();
+  if (!partial_.empty()) review_timer_.set_within(0ms);
 }
 
 void Musters::on_view(const ViewChange& change) {
@@ -111,13 +149,12 @@ void Musters::on_view(const ViewChange& change) {
     coordinators_ = view.coordinators;
     seats_changed_in_ = view.number;
   }
-  absl::erase_if(attendance_, [&](const auto& entry) { return has_died(entry.first); });
   if (!waiters_.empty()) call_soon();
+  if (!partial_.empty()) review_timer_.set_within(0ms);
 }
 
 void Musters::on_settled() {
-  attendance_ = {};
-  call_timer_.cancel();
+  marshal_.on_settled();
   end(roster_.view().number);
 }
 

@@ -11,6 +11,7 @@
 
 #include <functional>
 #include <list>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -18,6 +19,7 @@
 
 #include "base/timers.h"
 #include "base/wire.h"
+#include "link/bearing.h"
 #include "link/recorder.h"
 #include "link/roster.h"
 
@@ -36,17 +38,10 @@ enum class Urgency : std::uint8_t {
   lazy,    // Housekeeping: leaves with the next prompt message to that peer, or after lazy_delay.
 };
 
-// Whose doings a message can reveal, so that a preface need say no more than matters.
-struct Bearing {
-  std::optional<JobId> only;  // Empty: anybody's.
-  static Bearing of(JobId job) { return {job}; }
-  static Bearing none() { return {JobId{}}; }
-  bool operator==(const Bearing&) const = default;
-};
-
 class Post {
  public:
   static constexpr Duration lazy_delay = 40ms;
+  static constexpr Duration hush_span = 250ms;  // No longer than Links delays an acknowledgement.
   using Transmit = std::function<void(NodeId to, std::string batch)>;
 
   // `must_pause` is asked between the messages of a batch: see `is_paused`.
@@ -61,7 +56,7 @@ class Post {
     if (preface_ && bearing != Bearing::none() && to != roster_.here()) preface_(to, bearing);
     Writer out(outbox(to, urgency));
     out(tag_of<M>(), message);
-    recorder_.count(Recorder::Kind::message, M::name, to, bearing.only.value_or(JobId{}).number);
+    recorder_.count(Recorder::Kind::message, M::name, to, bearing.job.number);
     if (observer_) observer_(to, M::name, encode(message));
   }
   // For replies, which must not reach the asker's successor.
@@ -91,10 +86,11 @@ class Post {
   // True only if that node will handle all that has been sent to it before anything else. It costs no
   // message.
   bool has_all_arrived(NodeId to) const {
-    return !outboxes_.contains(to) && is_acknowledged_ && is_acknowledged_(to);
+    return !outboxes_.contains(to) && unacknowledged_ != nullptr && !unacknowledged_->test(number_of(to));
   }
-  // For Links, which knows whether all the batches that it was handed are acknowledged.
-  void check_acknowledgements_by(std::function<bool(NodeId)> check) { is_acknowledged_ = std::move(check); }
+  std::vector<NodeId> receivers() const;  // The other nodes of which that is not true.
+  // For Links, which knows the peers that have yet to acknowledge a batch that it was handed.
+  void check_acknowledgements_by(const NodeSet& unacknowledged) { unacknowledged_ = &unacknowledged; }
   // Whether data has long failed to get through to a node that is no suspect. Load alone does not do that.
   bool is_obstructed() const { return is_obstructed_ && is_obstructed_(); }
   void check_obstruction_by(std::function<bool()> check) { is_obstructed_ = std::move(check); }
@@ -112,9 +108,14 @@ class Post {
   void resume();
   // Makes what is waiting lazily leave at the end of this turn.
   void hurry();
-  // A user will soon be waiting for messages to or from that node, so it is worth a connection.
-  void expect(NodeId node) { expected_.push_back(node); }
-  std::vector<NodeId> take_expected() { return std::exchange(expected_, {}); }
+  // A user is waiting for a Ctrl-C, whose housekeeping is several times its own packets on a large farm. So
+  // there lazy messages and lazy connections wait for `hush_span`. Further calls do not prolong that.
+  void hush();
+  Duration hush_left() const;
+  bool is_farm_large() const { return roster_.view().members.size() > Machines::most_in_mesh; }
+  // A user will be waiting for messages to or from that node, so it is worth a connection.
+  void expect(NodeId node, Urgency urgency = Urgency::lazy) { expected_.emplace_back(node, urgency); }
+  std::vector<std::pair<NodeId, Urgency>> take_expected() { return std::exchange(expected_, {}); }
   // Hands over every batch that is due.
   void flush(const Transmit& transmit);
 
@@ -136,13 +137,16 @@ class Post {
   void mark_due(NodeId to, Outbox& box);
 
   Roster& roster_;
+  const Timers& timers_;
   std::function<bool()> must_pause_;
-  std::function<bool(NodeId)> is_acknowledged_;
+  const NodeSet* unacknowledged_ = nullptr;
   std::function<bool()> is_obstructed_;
   std::list<Unfinished> unfinished_;
   absl::flat_hash_map<std::uint16_t, Handler> handlers_;
   absl::flat_hash_map<NodeId, Outbox> outboxes_;
-  std::vector<NodeId> due_, waiting_, expected_;
+  std::vector<NodeId> due_, waiting_;
+  std::vector<std::pair<NodeId, Urgency>> expected_;
+  std::optional<Instant> hushed_until_;
   std::string local_;
   Timer lazy_timer_;
   Recorder recorder_;

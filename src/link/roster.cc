@@ -46,6 +46,7 @@ void ViewNews::apply_to(View& earlier) && {
 
 void ViewNews::add(ViewNews later) {
   gone |= later.gone;
+  changed_in.insert(changed_in.end(), later.changed_in.begin(), later.changed_in.end());
   for (const Member& member : later.view.members) gone.reset(number_of(member.node));
   std::move(later).apply_to(view);
 }
@@ -96,8 +97,9 @@ NodeId Roster::peer_on(std::string_view machine, std::size_t choice) const {
 }
 
 ViewChange Roster::change_by(const ViewNews& news) const {
-  ViewChange change{.died = up_ & news.gone};
+  ViewChange change{.died = up_ & news.gone, .amended = news.gone};
   for (const Member& member : news.view.members) {
+    change.amended.set(number_of(member.node));
     if (is_alive({member.node, member.since})) continue;
     PROTOCOL_INVARIANT(member.since > view_.number, "view {} brings node {} back after its verdict",
                        news.view.number, number_of(member.node));
@@ -107,10 +109,20 @@ ViewChange Roster::change_by(const ViewNews& news) const {
   return change;
 }
 
+void Roster::date_changes(const ViewNews& news, const NodeSet& amended) {
+  const auto date = [this](NodeId node, ViewNumber view) {
+    if (number_of(node) >= changed_in_.size()) changed_in_.resize(number_of(node) + 1);
+    changed_in_[number_of(node)] = view;
+  };
+  for (const NodeId node : nodes_in(amended)) date(node, news.view.number);
+  for (const auto& [node, view] : news.changed_in) date(node, view);
+}
+
 void Roster::follow(ViewNews news) {
   INVARIANT(news.view.number > view_.number, "view {} after view {}", news.view.number, view_.number);
   const ViewChange change = change_by(news);
   if (change.died.any() || news.view.number != view_.number + 1) last_loss_ = news.view.number;
+  date_changes(news, change.amended);
   NodeSet told;
   for (const Member& member : news.view.members) {
     told.set(number_of(member.node));

@@ -15,21 +15,6 @@
 
 namespace vproc {
 
-// What a node's jobs have for /tmp and /var/tmp. See membership/one_scratch.h.
-struct Scratch {
-  static constexpr std::uint32_t untold = 0;  // It asks for no work, or no other machine can join it.
-  static constexpr std::uint32_t none = 1;    // They are empty and read-only.
-  std::uint32_t folders = untold;             // Otherwise a digest of an inode beside them.
-  std::uint32_t disk =
-      0;  // A digest of the machine's own disk, if they are on one. It may be the file server.
-  auto operator<=>(const Scratch&) const = default;
-
-  bool may_be(const Scratch& other) const {
-    if (folders == untold || other.folders == untold) return true;
-    return folders == other.folders && (disk == 0 || other.disk == 0 || disk == other.disk);
-  }
-};
-
 // What a node has to give to processes that ask for room.
 struct Capacity {
   static constexpr std::size_t most_tags = 12,
@@ -40,8 +25,7 @@ struct Capacity {
   bool copies_ahead = false;  // Otherwise a real program is frozen for the whole of a move from it.
   bool is_transient = false;  // Its machine may be reclaimed, so it is given nothing but needs.
   Box<std::map<std::string, std::uint32_t>> devices;  // How many of each kind, if it has any.
-  Scratch scratch;
-  bool awaits_scratch = false;  // It will take work once it can mount that.
+  bool awaits_folders = false;  // It will take work once it has the farm's shared folders.
   std::uint32_t host = 0;       // Tells apart machines of one name. It changes at each boot.
   bool operator==(const Capacity&) const = default;
 };
@@ -51,15 +35,13 @@ struct Member {
   NodeId node{};
   ViewNumber since = 0;
   bool draining = false;
-  bool takes_work = true;  // Otherwise it only serves clients, for as long as this incarnation lasts.
+  bool takes_work = true;  // Otherwise it serves clients, and what it ran before it lost a folder.
   std::string machine;
   std::string address;
   Capacity capacity;
 
-  // Whether it does, or only its `scratch` keeps it from that.
-  bool is_meant_to_work() const {
-    return takes_work || capacity.awaits_scratch || capacity.scratch.folders != Scratch::untold;
-  }
+  // This stays the same for as long as the incarnation lasts.
+  bool is_meant_to_work() const { return takes_work || capacity.awaits_folders; }
   bool takes_needs() const { return takes_work && !draining; }
   // Whether other processes, streams and duties may be sent to it too.
   bool is_open() const { return takes_needs() && !capacity.is_transient; }
@@ -87,6 +69,9 @@ struct View {
 struct ViewNews {
   View view;     // Of the members it has at least those that have joined or changed.
   NodeSet gone;  // No member is in this. It has at least the nodes that have ceased to be members.
+  // The view in which each of those members and nodes last changed. A later entry overrides an earlier one,
+  // and a node that has none counts as changed in this view.
+  std::vector<std::pair<NodeId, ViewNumber>> changed_in;
 
   static ViewNews of_whole(View view);
   void apply_to(View& earlier) &&;
@@ -94,8 +79,9 @@ struct ViewNews {
 };
 
 struct ViewChange {
-  NodeSet died;    // Nodes whose incarnation in our previous view is gone. They may be back as new ones.
-  NodeSet joined;  // Nodes that have an incarnation which our previous view lacked.
+  NodeSet died;     // Nodes whose incarnation in our previous view is gone. They may be back as new ones.
+  NodeSet joined;   // Nodes that have an incarnation which our previous view lacked.
+  NodeSet amended;  // Both of those, and all others whose Roster::changed_in may differ.
   bool has_died(NodeId node) const { return died.test(number_of(node)); }
 };
 
@@ -125,6 +111,9 @@ class Roster {
   NodeId heard_coordinator() const;  // The first that is no suspect, or else this node.
   // The last view by which a node may have died. One may have come and gone in views that this node skipped.
   ViewNumber last_loss() const { return last_loss_; }
+  // By node: the last view in which it joined, died or was amended. All that have this view agree on it,
+  // whichever views they have skipped. Nodes beyond its end have never joined.
+  const std::vector<ViewNumber>& changed_in() const { return changed_in_; }
 
   // Takes a later view that includes this incarnation, then calls the listeners in the order they came.
   void follow(ViewNews news);
@@ -139,12 +128,14 @@ class Roster {
 
  private:
   ViewChange change_by(const ViewNews& news) const;
+  void date_changes(const ViewNews& news, const NodeSet& amended);
 
   Incarnation self_;
   bool share_memory_;
   View view_;
   Machines machines_;
   ViewNumber last_loss_ = 0;
+  std::vector<ViewNumber> changed_in_;
   std::vector<std::uint16_t> slots_;  // By node: one more than its place among the members, or 0.
   NodeSet up_, open_, suspects_;
   std::vector<std::function<void(const ViewChange&)>> listeners_;

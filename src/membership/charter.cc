@@ -2,9 +2,9 @@
 
 #include <ranges>
 
-#include "membership/one_scratch.h"
-
 #include <algorithm>
+
+#include "link/fleet_settings.h"
 
 namespace vproc::membership {
 namespace {
@@ -13,6 +13,15 @@ namespace {
 constexpr const char* last_removal = "";
 
 std::size_t most_removed_of(std::size_t size) { return std::max<std::size_t>(size / 10, 1); }
+
+void change_tag(Enrolment& enrolment, const std::string& tag, bool is_wanted) {
+  auto& tags = enrolment.member.capacity.tags;
+  const bool has_changed = is_wanted ? tags.insert(tag).second : tags.erase(tag) != 0;
+  if (!has_changed) return;
+  auto& changes = enrolment.tag_changes.ensure();
+  if (changes.erase(tag) == 0) changes[tag] = is_wanted;
+  if (changes.empty()) enrolment.tag_changes.reset();
+}
 
 }  // namespace
 
@@ -94,12 +103,13 @@ bool Charter::has_set_since(const std::string& key, ViewNumber view) const {
 }
 
 bool Charter::has_working_coordinator() const {
-  return std::ranges::any_of(coordinators, [this](NodeId node) { return nodes.at(node).member.takes_work; });
+  return std::ranges::any_of(coordinators,
+                             [this](NodeId node) { return nodes.at(node).member.is_meant_to_work(); });
 }
 
 bool Charter::has_working_member() const {
   return std::ranges::any_of(
-      nodes, [](const auto& entry) { return entry.second.alive && entry.second.member.takes_work; });
+      nodes, [](const auto& entry) { return entry.second.alive && entry.second.member.is_meant_to_work(); });
 }
 
 ViewNews Charter::news_of(const NodeSet& changed) const {
@@ -112,6 +122,7 @@ ViewNews Charter::news_of(const NodeSet& changed) const {
   view.seated_in = term;
   for (const NodeId node : coordinators) view.seated_in = std::max(view.seated_in, nodes.at(node).changed);
   for (const NodeId node : nodes_in(changed)) {
+    news.changed_in.emplace_back(node, nodes.at(node).changed);
     if (const Enrolment* enrolment = find_alive(node)) {
       view.members.push_back(enrolment->member);
     } else {
@@ -184,12 +195,8 @@ Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_le
   const NodeId node = member.node;
   std::string drain_reason = nodes[node].drain_reason;
   member.draining |= !drain_reason.empty();
-  const auto members = [this](bool are_alive) {
-    return nodes | std::views::values |
-           std::views::filter([are_alive](const Enrolment& one) { return one.alive == are_alive; }) |
-           std::views::transform(&Enrolment::member);
-  };
-  member.takes_work &= scratch_allows_work(member, members(true), members(false));
+  auto tag_changes = std::move(nodes[node].tag_changes);
+  if (nodes[node].member.machine != member.machine) tag_changes.reset();
   nodes[node] = {.member = std::move(member),
                  .nonce = nonce,
                  .lease = wanted_lease,
@@ -197,7 +204,23 @@ Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_le
                  .was_lossy = nodes[node].was_lossy,
                  .changed = number,
                  .drain_reason = std::move(drain_reason)};
+  for (const auto& [tag, is_wanted] : tag_changes.or_blank()) change_tag(nodes[node], tag, is_wanted);
   return nodes[node];
+}
+
+// A worker goes on until it says that it lacks a folder, or each new declaration would stop the whole farm.
+bool Charter::heed(NodeId node, FolderProof proof, bool is_joining) {
+  const Member& member = nodes.at(node).member;
+  bool works = proof != FolderProof::none && member.is_meant_to_work();
+  if (works && (is_joining || !member.takes_work)) {
+    const FolderSettings folders = folder_settings_in(settings, &Setting::value);
+    works = folders.empty() || proof == proof_of(folders);
+  }
+  if (works == member.takes_work) return false;
+  Member& amended = amend(node).member;
+  amended.takes_work = works;
+  amended.capacity.awaits_folders = !works;
+  return true;
 }
 
 void Charter::choose_lease() {
@@ -219,6 +242,34 @@ Enrolment& Charter::amend(NodeId node) {
   Enrolment& enrolment = nodes.at(node);
   enrolment.changed = number;
   return enrolment;
+}
+
+std::optional<Error> Charter::objection_to(const RecordEdit& edit) const {
+  const auto found = nodes.find(edit.node);
+  if (found == nodes.end() || is_forgotten(found->second.member)) return Error::no_such_node;
+  if (edit.forgets && (found->second.alive || stands_aside(edit.node))) return Error::refused;
+  Enrolment edited = found->second;
+  for (const auto& [tag, is_wanted] : edit.tags) change_tag(edited, tag, is_wanted);
+  // Its file may have gained tags since others were added, and the operator must be able to remove some.
+  const std::size_t most = std::max(Capacity::most_tags, found->second.member.capacity.tags.size());
+  if (edited.member.capacity.tags.size() > most) return Error::limit_reached;
+  return std::nullopt;
+}
+
+bool Charter::edit(const RecordEdit& edit) {
+  if (objection_to(edit) || nodes.at(edit.node).changed > edit.made_in) return false;
+  for (const auto& [tag, is_wanted] : edit.tags) change_tag(amend(edit.node), tag, is_wanted);
+  if (edit.forgets) forget(edit.node);
+  set(last_edit_key, std::to_string(number));
+  return true;
+}
+
+// Former terms and the changes since any view name nodes by their records, so none is ever dropped.
+void Charter::forget(NodeId node) {
+  Enrolment& enrolment = nodes.at(node);
+  enrolment = {.member = std::move(enrolment.member), .fate = enrolment.fate, .changed = number};
+  enrolment.member.machine.clear();
+  set(last_edit_key, std::to_string(number));
 }
 
 void Charter::appoint(std::vector<NodeId> successors) {
@@ -264,7 +315,7 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
   // Nodes that are draining, or take no work, serve only when there is nobody else.
   if (std::ranges::any_of(in_line, &Member::is_open)) {
     std::erase_if(in_line, [](const Member* member) {
-      // Most nodes may be kept from work by their scratch, and the farm must still outlive a failure.
+      // Most nodes may be kept from work by their mounts, and the farm must still outlive a failure.
       const bool awaits_work =
           member->is_meant_to_work() && !member->draining && !member->capacity.is_transient;
       return !member->is_open() && !awaits_work;

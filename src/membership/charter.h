@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/result.h"
 #include "membership/types.h"
 
 namespace vproc::membership {
@@ -24,6 +25,8 @@ struct Enrolment {
   bool was_lossy = false;
   ViewNumber changed = 0;
   std::string drain_reason;  // With one, it is draining, and so are its later incarnations.
+  // Where the member's tags differ from those that it asked for: whether it has each. They outlast it.
+  Box<std::map<std::string, bool>> tag_changes;
 };
 
 // Its coordinators may not have heard of its end yet, and may still be granting leases.
@@ -70,6 +73,8 @@ struct Charter {
   bool may_cut_off(NodeId node, bool holds_nothing) const;
   // Whether it is one of those, beyond the limit. Views go on without it, but to users it is still a suspect.
   bool stands_aside(NodeId node) const;
+  // `refused` for a node that lives and is to be forgotten, and `limit_reached` for too many tags.
+  std::optional<Error> objection_to(const RecordEdit& edit) const;
   // Empty if there is no such setting.
   std::string_view setting(const std::string& key) const;
   // A key that is absent counts as set by the latest removal of any.
@@ -77,6 +82,8 @@ struct Charter {
   // Whether any coordinator, or any member, is one that can be given work.
   bool has_working_coordinator() const;
   bool has_working_member() const;
+  // Lets the node work or not, by its word on the shared folders. True if that has changed anything.
+  bool heed(NodeId node, FolderProof proof, bool is_joining = false);
   View view() const;
   // The view, for one who lacks only what has become of those nodes.
   ViewNews news_of(const NodeSet& changed) const;
@@ -95,6 +102,8 @@ struct Charter {
   void choose_lease();
   void set(const std::string& key, const std::string& value);  // An empty value removes it.
   Enrolment& amend(NodeId node);
+  bool edit(const RecordEdit& edit);  // False if it is void, or cannot be made.
+  void forget(NodeId node);           // It must not be alive.
   void appoint(std::vector<NodeId> successors);
   void name_nearest_to_store(NodeId coordinator);
   void end_term();

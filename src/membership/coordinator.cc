@@ -228,6 +228,7 @@ std::optional<Charter> Coordinator::next_charter() {
   wanted |= steady_seat_.hand_on(next, watch_.avoided() | watch_.lossy());
   const bool awaits_heir = lacks_heir(next);
   if (!awaits_heir) wanted |= apply_own_leave(next);
+  forget_transient_leavers(next);
   // This may seat a new matcher, which grants no counted thing until every node has answered it.
   if (is_beside_stores_leader_ && next.nearest_to_store != context_.here() && watch_.avoided().none()) {
     next.name_nearest_to_store(context_.here());
@@ -288,6 +289,7 @@ bool Coordinator::apply_wishes(Charter& next) const {
       changed = true;
     }
     if (!watched.latest || watch_.suspects().test(number_of(node))) continue;
+    if (watched.latest->edit) changed |= next.edit(*watched.latest->edit);
     const Heartbeat& wish = *watched.latest;
     if (wish.cut_off && !watched.is_cut_off && next.may_cut_off(node, wish.holds_nothing)) {
       next.amend(node).held_nothing = wish.holds_nothing;
@@ -317,6 +319,7 @@ bool Coordinator::apply_wishes(Charter& next) const {
       next.amend(node).member.draining = draining;
       changed = true;
     }
+    changed |= next.heed(node, wish.folders);
     if (wish.setting && !next.has_set_since(wish.setting->key, wish.setting->made_in)) {
       next.set(wish.setting->key, wish.setting->value);
       changed = true;
@@ -346,6 +349,14 @@ bool Coordinator::apply_own_leave(Charter& next) const {
   return true;
 }
 
+void Coordinator::forget_transient_leavers(Charter& next) const {
+  for (const auto& [node, watched] : watch_.members()) {
+    if (!watched.is_leaving() || watched.latest->comes_back) continue;
+    const Enrolment& enrolment = next.nodes.at(node);
+    if (!enrolment.alive && enrolment.member.capacity.is_transient) next.forget(node);
+  }
+}
+
 // A joiner needs as many coordinators as a lease does. If we hear fewer ourselves, we may be the one that is
 // cut off, and take only the restart of a member. One that has the old incarnation's address proves that
 // incarnation gone, so it waits for no verdict.
@@ -371,6 +382,7 @@ bool Coordinator::apply_joins(Charter& next) const {
                         .capacity = join.capacity};
     if (next.namesake_of(member) != nullptr) continue;
     next.admit(member, join.nonce, join.lease).is_beside_store = join.is_beside_store;
+    next.heed(node, join.folders, /*is_joining=*/true);
     ++admitted;
   }
   return admitted != 0;
@@ -450,6 +462,19 @@ void Coordinator::note_lossy_seats(Charter& next) const {
   }
 }
 
+// It may have died a moment ago, and nobody could then take over. So it must have been heard since the view
+// in which the other coordinators were all draining.
+bool Coordinator::may_be_sole_heir(NodeId heir, const Charter& next) const {
+  if (heir == context_.here()) return true;
+  const auto is_newly_draining = [&](NodeId node) {
+    return next.nodes.at(node).member.draining && !context_.charter.nodes.at(node).member.draining;
+  };
+  const auto watched = watch_.members().find(heir);
+  return std::ranges::none_of(context_.charter.coordinators, is_newly_draining) &&
+         watched != watch_.members().end() && watched->second.latest &&
+         watched->second.granted_at > view_seen_;
+}
+
 void Coordinator::apply_succession(Charter& next) const {
   const NodeSet unwell = watch_.avoided() | watch_.lossy();
   NodeSet candidates;
@@ -481,6 +506,8 @@ void Coordinator::apply_succession(Charter& next) const {
   // Nobody votes on itself, so of fewer than three, one that is to be removed must first give up its seat.
   if (next.coordinators.size() < most_coordinators) unfit |= next.cut_off();
   std::vector<NodeId> chosen = choose_coordinators(next, unfit, candidates, !may_change_seats_by_choice());
+  if (chosen.size() == 1 && !may_be_sole_heir(chosen.front(), next))
+    chosen = choose_coordinators(next, unfit, candidates, /*keeps_incumbents=*/true);
   // The last coordinator is leaving, and only silent nodes remain. One of them may yet come back.
   if (chosen.empty()) chosen = choose_coordinators(next, {}, NodeSet().set());
   next.appoint(std::move(chosen));

@@ -46,8 +46,10 @@ class Coordinator {
   std::optional<Charter> next_charter();
   bool apply_verdicts(Charter& next) const;
   bool apply_wishes(Charter& next) const;
+  bool may_be_sole_heir(NodeId heir, const Charter& next) const;
   bool lacks_heir(const Charter& next) const;
   bool apply_own_leave(Charter& next) const;
+  void forget_transient_leavers(Charter& next) const;
   bool apply_joins(Charter& next) const;
   NodeSet suspects_to_unseat() const;
   NodeSet stranded_coordinators(const Charter& next, const NodeSet& candidates) const;

@@ -22,6 +22,7 @@ struct Join {
   Capacity capacity;
   bool is_beside_store = false;
   Duration sent{};  // As in a Heartbeat.
+  FolderProof folders = FolderProof::of_no_settings;
 };
 struct Invitation {
   std::uint64_t nonce = 0;
@@ -52,6 +53,9 @@ struct Heartbeat {
   bool is_lossy = false;  // Some coordinator has lately said so.
   std::optional<SettingWish> setting;
   std::optional<std::string> drain_reason;
+  FolderProof folders = FolderProof::of_no_settings;
+  Box<RecordEdit> edit;     // Never with `setting`, or they might not fit.
+  bool comes_back = false;  // With `leaving`: its daemon is only starting again.
 };
 struct Acknowledgement {
   ViewNumber since = 0;

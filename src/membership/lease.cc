@@ -29,7 +29,10 @@ void Lease::beat() {
                       .lacks_store = context_.lacks_store,
                       .is_lossy = context_.is_lossy(),
                       .setting = wishes_.settings.next(),
-                      .drain_reason = wishes_.drain_reason};
+                      .drain_reason = wishes_.drain_reason,
+                      .folders = wishes_.folders,
+                      .comes_back = wishes_.comes_back};
+  if (!heartbeat.setting) heartbeat.edit = wishes_.edits.next();
 
   // Answering is most of a coordinator's work, so while all is well they take turns.
   const MembershipTiming& timing = context_.timing();

@@ -1,6 +1,7 @@
 // An incarnation's side of the lease: it sends heartbeats, and may run while a majority's grants last.
 #pragma once
 
+#include "membership/edit_wishes.h"
 #include "membership/pleas.h"
 #include "membership/setting_wishes.h"
 
@@ -9,11 +10,14 @@ namespace vproc::membership {
 // What a node wants from the coordinators. Heartbeats repeat it until a view shows it.
 struct Wishes {
   SettingWishes settings;
+  EditWishes edits;
   bool draining = false;
   bool leaving = false;
+  bool comes_back = false;
   bool cut_off = false;
   bool is_mended = false;
   std::optional<std::string> drain_reason;  // With none, the one on record stays.
+  FolderProof folders = FolderProof::of_no_settings;
 };
 
 class Lease {

@@ -8,8 +8,7 @@ namespace {
 constexpr Duration between_looks = 250ms;
 constexpr Duration longest_loan = 250ms;
 constexpr int rest_for_use = 3;
-constexpr int most_nodes_per_core = 8;  // More starve one another, which no priority can mend.
-constexpr Duration overdue = 1s;        // An idle loop has a round for each heartbeat.
+constexpr Duration overdue = 1s;  // An idle loop has a round for each heartbeat.
 
 }  // namespace
 
@@ -28,7 +27,8 @@ void LoopAid::advance(Instant now, std::uint64_t rounds, int nodes_per_core) {
   }
   if (!before.is_runnable || !effort_.is_runnable || ran > gap / 4) return;
   starved_at_ = now;
-  if (now >= next_loan_ && nodes_per_core <= most_nodes_per_core)
+  // No priority can mend nodes that starve one another.
+  if (now >= next_loan_ && nodes_per_core <= LoopWatch::most_nodes_per_core)
     loan_ends_ = now + longest_loan / nodes_per_core;
 }
 

@@ -17,6 +17,9 @@ class LoopWatch {
   // end.
   static constexpr Duration longest_starvation = 60s;
 
+  // More nodes than this for each core starve one another.
+  static constexpr int most_nodes_per_core = 8;
+
   // What the system knows of the loop's thread.
   struct Effort {
     Duration processor_time{};
@@ -26,7 +29,9 @@ class LoopWatch {
   explicit LoopWatch(std::function<Effort()> look) : look_(std::move(look)) {}
 
   // `steps` is any count that the loop raises as it goes. An idle loop must raise it too.
-  bool is_hung(Instant now, std::uint64_t steps);
+  // Where nodes starve one another, a loop that is blocked counts as starved: it may be waiting for a lock
+  // of the kernel's, whose holder is waiting for a processor.
+  bool is_hung(Instant now, std::uint64_t steps, int nodes_per_core = 1);
 
  private:
   struct Step {

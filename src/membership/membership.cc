@@ -4,6 +4,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "link/fleet_settings.h"
 #include "membership/coordinator.h"
 #include "membership/invitations.h"
 #include "membership/lease.h"
@@ -37,7 +38,10 @@ class Membership::Agent {
   Agent(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks)
       : context(std::move(options), timers, store, std::move(hooks),
                 [this](std::string_view datagram) { receive(datagram); }),
-        wishes{.settings = SettingWishes(context), .draining = context.options.draining},
+        wishes{.settings = SettingWishes(context),
+               .edits = EditWishes(context),
+               .draining = context.options.draining,
+               .folders = context.options.folders},
         charter_sync_(context, [this](const NodeSet& changed) { follow_charter(changed); }),
         path_check_(
             context, [this] { return lease ? lease->suspects() : NodeSet(); },
@@ -73,6 +77,7 @@ class Membership::Agent {
   void appeal();
   void end_incarnation();
   bool lacks_proof() const { return is_cut_off() && !path_check_.has_proof(); }
+  bool is_displaced() const;
   void join();
   void accept(const Invitation& invitation, NodeId from);
   Join application(std::size_t inviters) const;
@@ -242,8 +247,18 @@ void Membership::Agent::end_incarnation() {
   if (left_) std::exchange(left_, nullptr)();
 }
 
+bool Membership::Agent::is_displaced() const {
+  const MembershipOptions& options = context.options;
+  const auto record = context.charter.nodes.find(options.node);
+  if (!options.claimed_in || record == context.charter.nodes.end()) return false;
+  const Enrolment& latest = record->second;
+  return latest.changed > *options.claimed_in && (latest.member.machine != options.machine ||
+                                                  (latest.alive && latest.member.address != options.address));
+}
+
 void Membership::Agent::join() {
   if (wishes.leaving) return;
+  if (is_displaced()) return context.hooks.displaced();
   const Duration interval = context.timing().heartbeat;
   join_timer_.set(context.jittered(interval * 9 / 10, interval / 5));
   if (!charter_sync_.is_loaded()) return charter_sync_.read_store();
@@ -272,7 +287,7 @@ void Membership::Agent::join() {
 }
 
 void Membership::Agent::accept(const Invitation& invitation, NodeId from) {
-  if (lease || wishes.leaving || invitation.nonce != nonce_) return;
+  if (lease || wishes.leaving || invitation.nonce != nonce_ || is_displaced()) return;
   is_unanswered_ = false;
   expect_coordinators();
   if (lacks_proof()) return;
@@ -295,7 +310,8 @@ Join Membership::Agent::application(std::size_t inviters) const {
           context.options.takes_work,
           context.options.capacity,
           context.options.is_beside_store,
-          context.now().time_since_epoch()};
+          context.now().time_since_epoch(),
+          wishes.folders};
 }
 
 Member Membership::Agent::as_member() const {
@@ -315,6 +331,7 @@ void Membership::Agent::admit_self() {
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
   next.admit(as_member(), nonce_, options.lease).is_beside_store = options.is_beside_store;
+  next.heed(options.node, wishes.folders, /*is_joining=*/true);
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
   next.choose_lease();
   charter_sync_.commit(std::move(next));
@@ -381,6 +398,10 @@ void Membership::set_draining(bool draining) {
   if (std::exchange(agent_->wishes.draining, draining) != draining) agent_->voice_wishes();
 }
 
+void Membership::prove_folders(FolderProof proof) {
+  if (std::exchange(agent_->wishes.folders, proof) != proof) agent_->voice_wishes();
+}
+
 bool Membership::set_drain_reason(const std::string& reason) {
   if (std::exchange(agent_->wishes.drain_reason, reason) != reason) agent_->voice_wishes();
   const Enrolment* self = agent_->context.charter.find_alive(agent_->context.here());
@@ -395,11 +416,27 @@ bool Membership::set_setting(std::string key, std::string value, ViewNumber seen
   return is_set;
 }
 
+Result<ViewNumber> Membership::edit_record(const RecordEdit& edit, const std::string& machine) {
+  EditWishes& wishes = agent_->wishes.edits;
+  const std::optional<RecordEdit> before = wishes.next();
+  const Result<ViewNumber> made_by = wishes.ask(edit, machine);
+  if (wishes.next() != before) agent_->voice_wishes();
+  return made_by;
+}
+
 void Membership::note_settled(ViewNumber view) { agent_->context.settled = view; }
 
 void Membership::note_ready(Incarnation self) { agent_->context.served = self.since; }
 
-void Membership::leave(std::function<void()> done) { agent_->leave(std::move(done)); }
+void Membership::leave(std::function<void()> done, bool comes_back) {
+  agent_->wishes.comes_back = comes_back;
+  agent_->leave(std::move(done));
+}
+
+std::string Membership::drain_reason() const {
+  const Enrolment* self = agent_->context.charter.find_alive(agent_->context.here());
+  return self != nullptr ? self->drain_reason : "";
+}
 
 const Member* Membership::on_record(NodeId node) const {
   const auto& nodes = agent_->context.charter.nodes;
@@ -429,6 +466,7 @@ std::vector<NodeRow> Membership::table() const {
   std::vector<NodeRow> rows;
   for (const auto& [node, enrolment] : charter.nodes) {
     const Member& member = enrolment.member;
+    if (is_forgotten(member)) continue;
     NodeRow& row = rows.emplace_back(NodeRow{node, NodeState::down, charter.is_coordinator(node),
                                              member.machine, member.address, member.since});
     row.takes_work = member.takes_work;

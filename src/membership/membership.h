@@ -31,6 +31,7 @@ class Membership {
 
   // Shows in a later view. A draining coordinator is replaced, if any node can replace it.
   void set_draining(bool draining);
+  void prove_folders(FolderProof proof);  // Member::takes_work follows it in a later view.
   // While it has a reason, the node is draining in every incarnation. An empty one removes it. Call it until
   // it returns true: a view then has it.
   bool set_drain_reason(const std::string& reason);
@@ -38,16 +39,21 @@ class Membership {
   // it at least once a second until it returns true: a view has then set that value since the first call.
   // An empty value removes the entry.
   bool set_setting(std::string key, std::string value, ViewNumber seen);
+  // Changes the record that a node has as one of `machine`. Call it at least once a second until it gives a
+  // view, which has the change, and not 0. The errors are Charter::objection_to's.
+  Result<ViewNumber> edit_record(const RecordEdit& edit, const std::string& machine);
   // Every member has recovered from the change to that view.
   void note_settled(ViewNumber view);
   // The incarnation has heard from every other member, and can take work.
   void note_ready(Incarnation self);
   // Gives up the lease for good, and asks to be dropped from the view at once. `done` follows `expelled`;
-  // without the store or the coordinators that never happens, so do not wait long.
-  void leave(std::function<void()> done);
+  // without the store or the coordinators that never happens, so do not wait long. A transient node is
+  // forgotten too, unless it `comes_back`.
+  void leave(std::function<void()> done, bool comes_back = false);
 
-  // The node's latest incarnation, alive or not. Null if it never joined.
+  // The node's latest incarnation, alive or not. Null if it never joined. See also is_forgotten.
   const Member* on_record(NodeId node) const;
+  std::string drain_reason() const;  // This node's, as it is on record.
   // Whether this node was removed for having no data path, and has not come back.
   bool is_cut_off() const;
   // Whether it is checking its data path, and so may yet be removed.
@@ -55,7 +61,8 @@ class Membership {
 
   NodeSet lossy() const;  // The nodes that keep losing heartbeats. Only a coordinator knows.
   const LoadHints& load_hints() const;
-  // Every node that has ever joined, in order. Only a coordinator knows the loads: see NodeDirectory.
+  // Every node that has joined and not been forgotten, in order. Only a coordinator knows the loads: see
+  // NodeDirectory.
   std::vector<NodeRow> table() const;
 
  private:

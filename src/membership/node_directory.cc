@@ -50,9 +50,6 @@ std::vector<NodeRow> NodeDirectory::rows() const {
     const auto remark = remarks_.find(row.node);
     if (row.why.empty() && remark != remarks_.end() && remark->second.first == row.since)
       row.why = remark->second.second;
-    if (row.why.empty() && !row.takes_work && row.capacity.scratch.folders != Scratch::untold)
-      row.why =
-          "it takes no work, since its `scratch` is not the other machines': mount the same folder there";
   }
   return all;
 }

@@ -11,12 +11,15 @@ namespace vproc::stored {
 using namespace membership;
 
 template <>
-constexpr auto fields<Scratch> = std::tuple{Field{1, &Scratch::folders}, Field{2, &Scratch::disk}};
-template <>
 constexpr auto fields<Capacity> = std::tuple{
-    Field{1, &Capacity::cores},        Field{2, &Capacity::memory},         Field{3, &Capacity::tags},
-    Field{4, &Capacity::copies_ahead}, Field{5, &Capacity::is_transient},   Field{6, &Capacity::devices},
-    Field{7, &Capacity::scratch},      Field{8, &Capacity::awaits_scratch}, Field{9, &Capacity::host},
+    Field{1, &Capacity::cores},
+    Field{2, &Capacity::memory},
+    Field{3, &Capacity::tags},
+    Field{4, &Capacity::copies_ahead},
+    Field{5, &Capacity::is_transient},
+    Field{6, &Capacity::devices},
+    /* 7 is retired. */ Field{8, &Capacity::awaits_folders},
+    Field{9, &Capacity::host},
 };
 template <>
 constexpr auto fields<Member> = std::tuple{
@@ -26,10 +29,12 @@ constexpr auto fields<Member> = std::tuple{
 };
 template <>
 constexpr auto fields<Enrolment> = std::tuple{
-    Field{1, &Enrolment::member},          Field{2, &Enrolment::nonce},        Field{3, &Enrolment::lease},
-    Field{4, &Enrolment::is_beside_store}, Field{5, &Enrolment::alive},        Field{6, &Enrolment::fate},
-    Field{7, &Enrolment::cut_off},         Field{8, &Enrolment::held_nothing}, Field{9, &Enrolment::changed},
-    Field{10, &Enrolment::drain_reason},   Field{11, &Enrolment::was_lossy},
+    Field{1, &Enrolment::member},     Field{2, &Enrolment::nonce},
+    Field{3, &Enrolment::lease},      Field{4, &Enrolment::is_beside_store},
+    Field{5, &Enrolment::alive},      Field{6, &Enrolment::fate},
+    Field{7, &Enrolment::cut_off},    Field{8, &Enrolment::held_nothing},
+    Field{9, &Enrolment::changed},    Field{10, &Enrolment::drain_reason},
+    Field{11, &Enrolment::was_lossy}, Field{12, &Enrolment::tag_changes},
 };
 template <>
 constexpr auto fields<FormerTerm> = std::tuple{

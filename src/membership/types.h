@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/timers.h"
+#include "link/folder_settings.h"
 #include "link/roster.h"
 #include "link/stall.h"
 #include "membership/packed_nodes.h"
@@ -78,6 +79,15 @@ struct NodeRow {
   std::string drain_reason;
 };
 
+// An operator's change to the record of any node. It is void if a view after `made_in` has changed that.
+struct RecordEdit {
+  NodeId node{};
+  bool forgets = false;
+  std::map<std::string, bool> tags;  // Whether it is to have each. Capacity::most_tags of them at most.
+  ViewNumber made_in = 0;
+  bool operator==(const RecordEdit&) const = default;
+};
+
 // The same on every node, since the charter gives the lease. Clocks may run at rates that differ by up to a
 // tenth.
 struct MembershipTiming {
@@ -114,7 +124,10 @@ struct MembershipOptions {
   // The version of the messages between nodes. A node joins a cluster of another only to replace its
   // coordinators.
   std::uint32_t protocol = 0;
-  bool draining = false;  // From the start.
+  bool draining = false;                              // From the start.
+  FolderProof folders = FolderProof::of_no_settings;  // Likewise.
+  // If a NumberClaim gave `node`: the view in which it did. See MembershipHooks::displaced.
+  std::optional<ViewNumber> claimed_in;
 };
 
 // The way that packets go between nodes, which may fail while datagrams pass.
@@ -140,6 +153,9 @@ struct MembershipHooks {
   // The incarnation is over: destroy its processes and all its state before returning. Unless the node is
   // leaving, it then rejoins by itself.
   std::function<void()> expelled;
+  // The number that this daemon claimed has been forgotten or given to another, so it joins no more. It must
+  // start again, and claim anew.
+  std::function<void()> displaced;
   // The lease was extended, to Membership::lease_end().
   std::function<void()> lease_extended;
   std::function<void(const NodeSet&)> suspects_changed;

@@ -72,6 +72,12 @@ const Mount* mount_holding(std::string_view path, const std::vector<Mount>& all)
   return mount != all.rend() ? &*mount : nullptr;
 }
 
+const Mount* automounter_of(std::string_view path, const std::vector<Mount>& all) {
+  const auto mount = std::ranges::find_if(
+      all, [&](const Mount& above) { return above.type == "autofs" && is_at_or_below(path, above.path); });
+  return mount != all.end() ? &*mount : nullptr;
+}
+
 bool is_removed(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
   const auto is_hidden = [name](std::string_view start, std::size_t digits) {

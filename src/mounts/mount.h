@@ -30,6 +30,9 @@ std::vector<Mount> parse_mountinfo(std::string_view text);
 // By its name alone, which must have no links. Null if none does.
 const Mount* mount_holding(std::string_view path, const std::vector<Mount>& all);
 
+// The outermost autofs mount above the path, by its name alone. Null if there is none.
+const Mount* automounter_of(std::string_view path, const std::vector<Mount>& all);
+
 // Of an open or mapped file, by the path that /proc gives it. NFS and libfuse keep a removed file under a
 // hidden name, which goes with its last close on this machine.
 bool is_removed(std::string_view path);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "mounts/nfs.h"
+
 namespace vproc::mounts {
 namespace {
 
@@ -28,25 +30,38 @@ bool is_in_any(std::string_view path, const auto& folders) {
   return std::ranges::any_of(folders, [&](std::string_view folder) { return is_at_or_below(path, folder); });
 }
 
-bool is_listed(const Mount& mount, const std::vector<std::string>& entries) {
-  return std::ranges::any_of(entries, [&](const std::string& entry) {
-    return is_at_or_below(mount.path, entry) || mount.type == entry || mount.type.starts_with(entry + '.');
-  });
-}
-
 Verdict refuse(const Mount& mount, std::string_view fault, std::string_view remedy) {
   return {Coherence::refused,
           fmt::format("jobs cannot use {} ({}), since {}: {}", mount.path, mount.type, fault, remedy)};
 }
 
+bool is_counted(const Mount& mount, const Declarations& declared) {
+  return is_listed(mount, declared.counted) ||
+         std::ranges::any_of(declared.counted, [&](std::string_view exported) {
+           if (exported.ends_with(":/")) exported.remove_suffix(1);
+           return is_at_or_below(mount.source, exported);
+         });
+}
+
 // NFS 3 knows that a folder has changed only by its time, so it misses a second change within one tick of the
-// server's clock. NFS 4 has a counter.
-Verdict judge_nfs(const Mount& mount, bool has_fine_times) {
+// server's clock. NFS 4 has a counter, but a server may fill that with the time, and no client shows which.
+Verdict judge_nfs(const Mount& mount, const Declarations& declared) {
   if (mount.has_option("nocto"))
     return refuse(mount, "opening a file there may give old data", "mount it without nocto");
-  const bool counts_changes = mount.type == "nfs4" || has_any(mount, {"vers=4.0", "vers=4.1", "vers=4.2"});
-  if (!counts_changes && !has_fine_times && !mount.has_option("lookupcache=none"))
+  if (has_any(mount, {"softreval", "softerr"}))
+    return refuse(mount, "a slow server would leave it with old files",
+                  "mount it with `hard`, and without `softreval`");
+  const bool has_counter =
+      mount.type.ends_with("nfs4") || has_any(mount, {"vers=4.0", "vers=4.1", "vers=4.2"});
+  const bool misses_no_name = is_listed(mount, declared.refreshable) || mount.has_option("lookupcache=none");
+  if (!misses_no_name && !has_counter)
     return refuse(mount, "NFS 3 can miss a change to a folder", "mount it with vers=4.2 or lookupcache=none");
+  if (!misses_no_name && !is_counted(mount, declared)) {
+    return refuse(mount, "nobody has said that its server counts changes",
+                  fmt::format("if it does, an operator runs `vp cluster mark --counts-changes {}`, and "
+                              "otherwise mounts it with lookupcache=none",
+                              mount.path));
+  }
   return {.coherence = mount.has_option("noac") ? Coherence::exact : Coherence::refreshable,
           .keeps_pages = true};
 }
@@ -62,12 +77,13 @@ Verdict judge_coherence(const Mount& mount, const Declarations& declared) {
   if (is_smb(mount) && !mount.has_option("serverino"))
     return refuse(mount, "each machine numbers its files itself", "mount it with serverino");
   if (is_listed(mount, declared.exact)) return {Coherence::exact};
-  if (is_nfs(mount)) return judge_nfs(mount, is_listed(mount, declared.refreshable));
+  if (is_nfs(mount)) return judge_nfs(mount, declared);
   if (is_kernels(mount.path)) return {Coherence::local};
   if (is_listed(mount, declared.refreshable)) return {Coherence::refreshable};
   if (is_smb(mount)) return judge_smb(mount);
   if (std::ranges::count(coherent_types, mount.type) != 0) return {Coherence::exact};
   if (is_in_any(mount.path, declared.own)) return {Coherence::local};
+  if (mount.type == "fuse.nfs4" && nfs_port(mount)) return judge_nfs(mount, declared);
   return refuse(mount,
                 "vproc cannot tell what it caches, or whether its inode numbers are the same everywhere",
                 "the operator may list it in `exact`, `refreshable`, `unchanging` or `local_places`");
@@ -75,7 +91,26 @@ Verdict judge_coherence(const Mount& mount, const Declarations& declared) {
 
 }  // namespace
 
+bool is_listed(const Mount& mount, const std::vector<std::string>& entries) {
+  return std::ranges::any_of(entries, [&](const std::string& entry) {
+    return is_at_or_below(mount.path, entry) || mount.type == entry || mount.type.starts_with(entry + '.');
+  });
+}
+
 bool Declarations::is_unchanging(std::string_view path) const { return is_in_any(path, unchanging); }
+
+std::vector<std::string> bare_folders(const std::map<std::string, std::string>& shared,
+                                      const std::vector<Mount>& all) {
+  std::vector<std::string> bare;
+  for (const auto& [folder, point] : shared) {
+    const auto may_have_it = [&](const Mount& mount) {
+      return is_at_or_below(folder, mount.path) &&
+             (mount.type == "autofs" || is_at_or_below(mount.path, point));
+    };
+    if (std::ranges::none_of(all, may_have_it)) bare.push_back(folder);
+  }
+  return bare;
+}
 
 std::optional<std::string> objection_to_declared_mount(std::string_view entry) {
   if (entry.starts_with('/') || (!entry.empty() && entry.find('/') == entry.npos)) return std::nullopt;
@@ -95,6 +130,16 @@ Verdict judge(const Mount& mount, const Declarations& declared) {
   verdict.keeps_flocks_local = keeps_all || mount.has_option("local_lock=flock");
   verdict.keeps_record_locks_local = keeps_all || mount.has_option("local_lock=posix");
   return verdict;
+}
+
+Verdict judge_as_counted(const Mount& mount, Declarations declared) {
+  declared.counted = {"/"};
+  return judge(mount, declared);
+}
+
+bool lacks_word(const Mount& mount, const Declarations& declared) {
+  return !declared.is_unchanging(mount.path) &&
+         judge(mount, declared).coherence != judge_as_counted(mount, declared).coherence;
 }
 
 bool needs_screen(const Mount& mount, const Declarations& declared) {

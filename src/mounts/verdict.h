@@ -1,6 +1,7 @@
 // What a mount needs if all machines are to see one another's changes on it: docs/shared-paths.md.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "mounts/mount.h"
@@ -15,9 +16,19 @@ struct Declarations {
   std::vector<std::string> refreshable;  // They cache as NFS 4 does.
   std::vector<std::string> unchanging;   // Normal paths.
   std::vector<std::string> own;  // Normal paths. A mount of an unknown type there is the machine's own.
+  // Declared folders, with no links, and the point of the mount that has each. Without it, a folder is
+  // *bare*.
+  std::map<std::string, std::string> shared;
+  std::map<std::string, std::string> markers;  // Of those that every worker has, by the same keys.
+  // The NFS 4 mounts whose servers count changes: as in `exact`, or by an export, such as "server:/shows".
+  std::vector<std::string> counted;
 
   bool is_unchanging(std::string_view path) const;
 };
+
+std::vector<std::string> bare_folders(const std::map<std::string, std::string>& shared,
+                                      const std::vector<Mount>& all);
+bool is_listed(const Mount& mount, const std::vector<std::string>& entries);  // As in Declarations::exact.
 
 // What is wrong with an entry, if anything: the end of a sentence that begins with its name.
 std::optional<std::string> objection_to_declared_mount(std::string_view entry);
@@ -43,6 +54,9 @@ struct Verdict {
 };
 
 Verdict judge(const Mount& mount, const Declarations& declared);
+// As it would be with the operator's word that the server counts changes, which may come at any time.
+Verdict judge_as_counted(const Mount& mount, Declarations declared);
+bool lacks_word(const Mount& mount, const Declarations& declared);  // It is refused only for want of that.
 // Whether even a look there must be seen, so that it can be refreshed or refused.
 bool needs_screen(const Mount& mount, const Declarations& declared);
 

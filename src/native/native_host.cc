@@ -26,6 +26,10 @@ void NativeHost::allow_cutting(std::vector<HostPort> servers) { services_->recon
 
 void NativeHost::name_cluster(std::string name) { services_->cluster = std::move(name); }
 
+void NativeHost::note_new_job(JobId job) {
+  if (services_->places) services_->unspread_jobs.add(job, services_->node.kernel());
+}
+
 bool NativeHost::can_copy_ahead() { return native::WriteTracker::is_supported(); }
 
 OrErrno<std::unique_ptr<Pproc>> NativeHost::launch(Program program) {

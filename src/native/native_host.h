@@ -50,6 +50,7 @@ class NativeHost final : public Host, public Launcher {
   // A drain, or a move by force, may cut programs' connections to these.
   void allow_cutting(std::vector<HostPort> servers);
   void name_cluster(std::string name);  // For files/own_tapes.h.
+  void note_new_job(JobId job);         // It begins on this node.
 
   static bool can_copy_ahead();  // Whether this kernel has the means, and lets us use them.
 

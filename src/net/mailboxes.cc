@@ -22,6 +22,9 @@ constexpr std::size_t shelves = 32, cells_per_shelf = 64, cell_size = 256;
 using Shelf = std::array<char, cells_per_shelf * cell_size>;
 using Length = std::uint16_t;
 
+constexpr std::size_t span_of_page_table = 2 << 20, most_far_spans = 96;
+constexpr std::size_t shelves_between_rings = 4;
+
 constexpr std::size_t cells_for(std::size_t bytes) {
   return (sizeof(Length) + bytes + cell_size - 1) / cell_size;
 }
@@ -149,6 +152,7 @@ bool Mailboxes::send(Incarnation to, std::string_view packet) {
     const std::optional<int> first = take_run(header.cells[shelf].taken, cells);
     if (!first) continue;
     char* place = &arena_->rows[shelf][number_of(to.node)][*first * cell_size];
+    if (shelf != 0) far_spans_.insert(reinterpret_cast<std::uintptr_t>(place) / span_of_page_table);
     const auto length = static_cast<Length>(packet.size());
     std::memcpy(place, &length, sizeof length);
     std::memcpy(place + sizeof length, packet.data(), length);
@@ -156,6 +160,9 @@ bool Mailboxes::send(Incarnation to, std::string_view packet) {
     header.shelves_with_mail |= 1U << shelf;
     // We write and then look, and the reader says it sleeps and then looks, so one of us sees the other.
     if (header.asleep) sleepers_[number_of(to.node) / 32] |= 1U << number_of(to.node) % 32;
+    // A reader that awaits its turn does not ask to be woken. Were its mailbox to fill, thousands would dial
+    // it.
+    if (shelf % shelves_between_rings == shelves_between_rings - 1 && *first == 0) ring(to.node);
     return true;
   }
   return false;
@@ -164,10 +171,18 @@ bool Mailboxes::send(Incarnation to, std::string_view packet) {
 // Waking a node costs far more than writing to it, and a node that writes to many is usually the one that its
 // job is waiting for. So it wakes one of them, which wakes the rest.
 void Mailboxes::flush() {
+  if (far_spans_.size() > most_far_spans) unmap_far_shelves();
   const Blocks sleepers = std::exchange(sleepers_, {});
   constexpr int most_alone = 4;
   if (count_of(sleepers) <= most_alone) return share_out(sleepers);
   entrust(sleepers);
+}
+
+// Each writer would come to have 4 MiB of page tables. The mail stays, and unlike a new mapping this takes no
+// lock that other daemons need. Linux frees the tables themselves since 6.14.
+void Mailboxes::unmap_far_shelves() {
+  far_spans_.clear();
+  ::madvise(&arena_->rows[1], sizeof(arena_->rows) - sizeof(arena_->rows[0]), MADV_DONTNEED);
 }
 
 // Of very many sleepers, one in each block wakes the rest of its block.

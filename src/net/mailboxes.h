@@ -8,6 +8,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/datagram_protocol.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/container/flat_set.hpp>
 #include <functional>
 #include <memory>
 
@@ -39,6 +40,8 @@ class Mailboxes {
   bool doze();
   void wake();
 
+  void ring(NodeId node);  // Wakes its event loop, whether or not it has mail.
+
   Turnstile& turnstile();
 
  private:
@@ -50,10 +53,10 @@ class Mailboxes {
   Mailboxes(boost::asio::io_context& loop, NodeId self, std::string name, Arena* arena);
   Bell::endpoint bell_of(NodeId node) const;
   void listen();
+  void unmap_far_shelves();
   void share_out(const Blocks& sleepers);
   void entrust(Blocks sleepers);
   void rouse(std::size_t block, std::uint32_t nodes);
-  void ring(NodeId node);
 
   NodeId self_;
   std::string name_;
@@ -61,6 +64,8 @@ class Mailboxes {
   Bell::socket bell_;
   Fd ringer_;
   Blocks sleepers_{}, entrusted_{};
+  boost::container::flat_set<std::uintptr_t>
+      far_spans_;  // Those beyond the first shelves that it has mapped.
   boost::asio::steady_timer recheck_;
   bool rechecking_ = false;
 };

@@ -1,6 +1,7 @@
 #include "os/close_watches.h"
 
 #include <sys/inotify.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
@@ -37,6 +38,7 @@ void add_watches(const fs::path& info, std::set<std::uint64_t>& watched) {
 
 // Our own processes watch nothing, and a daemon has thousands of descriptors.
 std::set<std::uint64_t> find_close_watches() {
+  if (geteuid() != 0) return {any_inode};
   std::set<std::uint64_t> watched;
   for (const fs::path& process : numbered_entries("/proc")) {
     if (std::string name; !(std::ifstream(process / "comm") >> name) || name.starts_with("vpd")) continue;

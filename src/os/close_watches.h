@@ -6,8 +6,10 @@
 
 namespace vproc::os {
 
-// The inodes of the files and folders that inotify or fanotify watches for that, in every process that we may
-// see.
+inline constexpr std::uint64_t any_inode = 0;
+
+// The inodes of the files and folders that inotify or fanotify watches for that. Only root sees other users'
+// watches, so anybody else gets `any_inode`.
 std::set<std::uint64_t> find_close_watches();
 
 }  // namespace vproc::os

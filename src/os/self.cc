@@ -55,6 +55,12 @@ OrErrno<pid_t> spawn(std::string name, const std::vector<int>& descriptors) {
   return pid;
 }
 
+std::chrono::nanoseconds read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 void reap_later(boost::asio::io_context& loop, pid_t child) {
   const auto pidfd = static_cast<int>(syscall(SYS_pidfd_open, child, 0));
   if (pidfd < 0) return;
@@ -78,10 +84,8 @@ OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
   });
 }
 
-std::chrono::nanoseconds processor_time_of_thread() {
-  timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
-}
+std::chrono::nanoseconds processor_time_of_thread() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
+std::chrono::nanoseconds boot_time() { return read_clock(CLOCK_BOOTTIME); }
 
 }  // namespace vproc::os

@@ -18,5 +18,6 @@ OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
                          const std::vector<int>& descriptors);
 
 std::chrono::nanoseconds processor_time_of_thread();
+std::chrono::nanoseconds boot_time();  // By CLOCK_BOOTTIME, as leases are.
 
 }  // namespace vproc::os

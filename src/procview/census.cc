@@ -28,10 +28,14 @@ struct Census::Portraits {
   std::vector<Portrait> portraits;
   std::vector<Pid> absent;  // They have moved or ended since they were listed.
   std::optional<Outcome> outcome;
+  std::vector<NodeId> homes;  // See Adjustment::is_about_files.
 };
 
-Census::Census(Node& node, agent::Agents& agents)
-    : node_(node), agents_(agents), review_timer_(node.timers(), [this] { review(); }) {
+Census::Census(Node& node, agent::Agents& agents, HomesOfFiles homes_of_files)
+    : node_(node),
+      agents_(agents),
+      homes_of_files_(std::move(homes_of_files)),
+      review_timer_(node.timers(), [this] { review(); }) {
   agents.on<Ask>(lifetime_.guard(std::bind_front(&Census::on_ask, this)));
   agents.on<Portrayed>(lifetime_.guard(std::bind_front(&Census::on_portrayed, this)));
   // On one machine only vsh's are hidden, and every script has a vsh.
@@ -78,18 +82,21 @@ void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
     query.entries[pid] = {std::move(row)};
   }
   for (const auto& [node, pids] : living) {
-    const Incarnation at =
-        node_.roster().is_up(node) ? node_.roster().incarnation_of(node) : Incarnation{node};
-    for (std::size_t first = 0; first < pids.size(); first += Portray::most_pids) {
-      const auto some = std::span(pids).subspan(first, std::min(Portray::most_pids, pids.size() - first));
-      const std::uint64_t batch = ++last_id_;
-      batches_[batch] = {id, at, {some.begin(), some.end()}};
-      ++query.awaited;
-      node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids, query.ask.adjustment,
-                                          query.ask.pid == 0, query.ask.link});
-    }
+    for (std::size_t first = 0; first < pids.size(); first += Portray::most_pids)
+      send_batch(id, node, std::span(pids).subspan(first, std::min(Portray::most_pids, pids.size() - first)));
   }
   end_step(id);
+}
+
+void Census::send_batch(std::uint64_t id, NodeId node, std::span<const Pid> pids) {
+  Query& query = queries_.at(id);
+  const Incarnation at = node_.roster().is_up(node) ? node_.roster().incarnation_of(node) : Incarnation{node};
+  const std::uint64_t batch = ++last_id_;
+  batches_[batch] = {id, at, {pids.begin(), pids.end()}};
+  ++query.awaited;
+  query.asked.insert(node);
+  node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids, query.ask.adjustment,
+                                      query.ask.pid == 0, query.ask.link});
 }
 
 void Census::on_portraits(Portraits answer) {
@@ -103,6 +110,9 @@ void Census::on_portraits(Portraits answer) {
     const auto entry = query.entries.find(portrait.program.pid);
     if (entry != query.entries.end() && !portrait.program.threads.empty())
       entry->second.portrait = std::move(portrait);
+  }
+  for (const NodeId home : answer.homes) {
+    if (node_.roster().is_up(home) && !query.asked.contains(home)) send_batch(id, home, {});
   }
   for (const Pid pid : answer.absent) {
     query.entries.erase(pid.number);
@@ -131,15 +141,15 @@ void Census::end_step(std::uint64_t id) {
   asker->send(piece);
 }
 
-// Many programs take any error in /proc for the absence of a process, so the job's user is told as well.
+// The agent asks again for a real program.
 void Census::give_up(std::uint64_t id) {
   const Query query = std::move(queries_.extract(id).mapped());
   std::erase_if(batches_, [id](const auto& batch) { return batch.second.query == id; });
   const auto asker = query.asker.lock();
   if (asker == nullptr) return;
   if (query.ask.adjustment) return asker->send(Adjusted{query.ask.id, Outcome{-EAGAIN}});
-  node_.kernel().add_notice(
-      query.job, {.text = "a look at /proc failed, since a node did not answer", .forbids_success = false});
+  node_.kernel().add_notice(query.job, {.text = "a look at /proc was held up by a node that did not answer",
+                                        .forbids_success = false});
   asker->send(Told{.id = query.ask.id, .has_failed = true});
 }
 
@@ -176,11 +186,14 @@ void Census::on_wanted(Incarnation from, const WantPortraits& want) {
       sitting.refusal = Outcome{-EPERM};
     }
   }
+  if (want.adjustment && want.adjustment->is_about_files) sitting.homes = homes_of_files_(want.job);
   // An agent also answers for the files that it holds for shells.
   const bool is_about_job = want.adjustment && want.is_brief;
   if (agent == nullptr || (question.pids.empty() && !is_about_job))
-    return node_.post().send(
-        from, Portraits{.batch = want.batch, .absent = sitting.absent, .outcome = sitting.refusal});
+    return node_.post().send(from, Portraits{.batch = want.batch,
+                                             .absent = sitting.absent,
+                                             .outcome = sitting.refusal,
+                                             .homes = sitting.homes});
   sitting.is_adjusting = want.adjustment.has_value();
   if (want.adjustment) {
     agent->send(Adjust{question.id, question.pids, *want.adjustment});
@@ -201,7 +214,7 @@ void Census::on_portrayed(const agent::AgentLink& link, Portrayed answer) {
   }
   if (sitting.refusal) answer.outcome = sitting.refusal;
   node_.post().send(sitting.asker, Portraits{sitting.batch, std::move(answer.portraits), sitting.absent,
-                                             std::move(answer.outcome)});
+                                             std::move(answer.outcome), std::move(sitting.homes)});
 }
 
 void Census::on_agent_lost(const agent::AgentLink& link) {

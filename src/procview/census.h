@@ -13,7 +13,8 @@ namespace vproc::procview {
 
 class Census {
  public:
-  Census(Node& node, agent::Agents& agents);
+  using HomesOfFiles = std::function<std::vector<NodeId>(JobId)>;  // As Streams has it.
+  Census(Node& node, agent::Agents& agents, HomesOfFiles homes_of_files);
 
  private:
   struct WantPortraits;
@@ -29,6 +30,7 @@ class Census {
     std::size_t awaited = 1;  // Listings, batches and strays.
     std::vector<Pid> strays;  // They were not where they were listed, and are to be looked for again.
     std::optional<Outcome> outcome;
+    std::set<NodeId> asked;
   };
   // Some of a query's processes, whose node has been asked for them.
   struct Batch {
@@ -44,11 +46,13 @@ class Census {
     std::vector<Pid> present, absent;
     bool is_adjusting = false;
     std::optional<Outcome> refusal;
+    std::vector<NodeId> homes;
   };
 
   void on_ask(agent::AgentLink& link, const Ask& ask);
   void list(std::uint64_t id, Scope scope);
   void on_listed(std::uint64_t id, Result<Listing> listing);
+  void send_batch(std::uint64_t id, NodeId node, std::span<const Pid> pids);
   void on_portraits(Portraits answer);
   void end_step(std::uint64_t id);
   void give_up(std::uint64_t id);
@@ -60,6 +64,7 @@ class Census {
 
   Node& node_;
   agent::Agents& agents_;
+  const HomesOfFiles homes_of_files_;
   std::map<std::uint64_t, Query> queries_;
   std::map<std::uint64_t, Batch> batches_;
   std::map<std::uint64_t, Sitting> sittings_;

@@ -53,6 +53,7 @@ struct Adjustment {
   std::string input;
   std::uint32_t thread = 0;          // The only one that it is for, as the program knows it. 0 for the first.
   bool is_for_every_thread = false;  // Of each process, so that a managed one makes it fail.
+  bool is_about_files = false;  // It also goes to the nodes that keep files open for the job's processes.
 };
 
 struct Outcome {

@@ -245,6 +245,13 @@ void Server::take_answers() {
     for (Entry& entry : told.entries) waiting->second.told.emplace(entry.row.pid.number, std::move(entry));
     if (!told.is_last) continue;
     Request request = std::move(waiting_.extract(waiting).mapped());
+    // Many programs take any error in /proc for the absence of a process. So they wait on, until they are
+    // killed.
+    if (told.has_failed && request.caller.program) {
+      request.told.clear();
+      ask(std::move(request));
+      continue;
+    }
     if (told.has_failed) {
       reply(request.header, node_unreachable);
       continue;

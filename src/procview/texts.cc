@@ -9,6 +9,8 @@
 
 #include "procview/real_proc.h"
 
+#include <sstream>
+
 namespace vproc::procview {
 namespace {
 
@@ -92,11 +94,25 @@ std::string bare_status(const Subject& subject) {
       line.number(StatLine::resident) * page_size >> 10, line[StatLine::threads]);
 }
 
+// Linux names a process after the script that it was started by.
+std::optional<std::string> script_in(const std::string& command_of_shell) {
+  std::istringstream words(command_of_shell);
+  std::string word;
+  words >> word;
+  while (words >> word) {
+    if (!word.starts_with('-') && !word.starts_with('+')) return word;
+    if (word.find_first_of("cs") != word.npos) break;
+    if (word.find('o') != word.npos) words >> word;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string name_of(const Entry& entry) {
   if (entry.portrait) return StatLine(entry.portrait->stat)[StatLine::name];
-  const std::string program = entry.row.command.substr(0, entry.row.command.find_first_of(" \n"));
+  std::string program = entry.row.command.substr(0, entry.row.command.find_first_of(" \n"));
+  if (program == "vsh") program = script_in(entry.row.command).value_or(program);
   return program.substr(program.rfind('/') + 1, longest_name);
 }
 

@@ -30,6 +30,12 @@ std::uint32_t number_in(const std::string& name) {
   return number > 0 && std::to_string(number) == name ? number : 0;
 }
 
+// Such as /proc/meminfo. It is a link, unless its caller is opening it with O_NOFOLLOW.
+bool is_machines_text(const Path& path) {
+  const std::uint32_t mode = path.size() == 1 ? real_mode(path.front()) : 0;
+  return S_ISREG(mode) && (mode & S_IROTH) != 0;
+}
+
 // All that /proc shows of what decides whether a thread may look into another process.
 std::string rights_of(const std::string& thread) {
   const std::string status = read_real(thread + "/status");
@@ -113,7 +119,7 @@ class Finder {
     Item item = folder();
     if (!wants_contents_) return item;
     for (std::string& name : list_real("")) {
-      if (number_in(name) == 0) item.names.emplace_back(std::move(name), 0);
+      if (number_in(name) == 0 && name != "sysrq-trigger") item.names.emplace_back(std::move(name), 0);
     }
     item.names.emplace_back(std::to_string(init_pid.number), S_IFDIR);
     for (const auto& [pid, entry] : known_) item.names.emplace_back(std::to_string(pid), S_IFDIR);
@@ -125,7 +131,12 @@ class Finder {
     static const Path pid_max{"sys", "kernel", "pid_max"};
     const std::string real = fmt::format("{}", fmt::join(path_, "/"));
     if (path_ == pid_max) return file([] { return fmt::format("{}\n", highest_pid + 1); });
-    if (std::ranges::mismatch(path_, pid_max).in1 != path_.end()) return link_to_real(real);
+    // A container's runtime mounts on the folders at the top, and hides this file, which a link does not
+    // allow.
+    if (real == "sysrq-trigger") return tl::unexpected(ENOENT);
+    if (is_machines_text(path_) && refuses_link(real, real)) return file([&] { return read_real(real); });
+    const bool is_top_folder = path_.size() == 1 && S_ISDIR(real_mode(real));
+    if (!is_top_folder && std::ranges::mismatch(path_, pid_max).in1 != path_.end()) return link_to_real(real);
     Item item = folder();
     if (!wants_contents_) return item;
     for (std::string& name : list_real(real)) item.names.emplace_back(std::move(name), 0);
@@ -281,7 +292,9 @@ std::optional<std::uint32_t> needs_of(const Path& path, Depth depth, const Calle
   return pid;
 }
 
-bool is_constant(const Path& path) { return path.empty() || number_in(path.front()) == 0; }
+bool is_constant(const Path& path) {
+  return path.empty() || (number_in(path.front()) == 0 && !is_machines_text(path));
+}
 
 OrErrno<Item> find(const Path& path, Depth depth, const Caller& caller, const Entries& known) {
   return Finder(path, depth, caller, known).find();

@@ -1,1 +1,1 @@
-vproc_library(room USES vproc_core)
+vproc_library(room USES vproc_core vproc_stored)

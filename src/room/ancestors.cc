@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration review_period = 1s;  // Nothing announces that a drain has parted a family.
 constexpr Duration review_after_arrival = 100ms, rest_after_refusal = 5s;
+// A review looks at all that wait here. It must leave most of the time to a drain that brings 100,000.
+constexpr Duration rest_for_each = 10us;
 // 20,000 real wrappers would take all the memory or PIDs of the script's machine.
 constexpr std::size_t most_programs_taken = 2048;
 
@@ -34,7 +36,7 @@ Ancestors::Ancestors(const Roster& roster, Timers& timers, Post& post, Kernel& k
     if (!Kernel::waits_for_need(process)) return;
     kernel_.note_need(process);
     waiting_.insert(process.pid());
-    review_timer_.set_within(review_after_arrival);
+    review_timer_.set_within(review_after_arrival + rest_for_each * std::ssize(waiting_));
   });
 }
 

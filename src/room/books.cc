@@ -6,6 +6,10 @@ namespace {
 // A need is moved only once it has run for longer than its memory would take to copy.
 constexpr std::uint64_t bytes_copied_per_ms = 256 << 10;
 
+std::chrono::milliseconds start_of(const Booking& booking) {
+  return std::chrono::floor<std::chrono::milliseconds>(booking.since.time_since_epoch());
+}
+
 }  // namespace
 
 Demand Booking::as_granted() const {
@@ -17,6 +21,8 @@ Demand Booking::as_granted() const {
 void Books::clear() {
   nodes_.clear();
   bookings_.clear();
+  sum_of_starts_ = {};
+  liens_.clear();
   kept_.clear();
   booked_.clear();
   awaited_.clear();
@@ -60,6 +66,7 @@ bool Books::awaits_only_suspects() const {
 void Books::close(NodeId node) {
   nodes_.erase(node);
   awaited_.erase(node);
+  for (auto lien = liens_.begin(); lien != liens_.end();) lift_lien(lien++->first, node);
 }
 
 void Books::end_offers_to(const NodeSet& dead) {
@@ -82,7 +89,8 @@ Booking& Books::add(HoldId id, const Demand& demand, NodeBook& node, Amount amou
   const auto [entry, is_new] = bookings_.try_emplace(id, Booking{demand, timers_.now() - age});
   Booking& booking = entry->second;
   if (is_new) {
-    add_to(booked_, demand.need.counts);
+    if (!liens_.contains(id)) add_to(booked_, demand.need.counts);
+    sum_of_starts_ += start_of(booking);
     booking.granted_at = turns_.add_need(demand);
   }
   if (!booking.nodes.try_emplace(node.member.node, amount).second) return booking;
@@ -114,9 +122,23 @@ bool Books::remove(HoldId id, NodeBook& node) {
   node.holds.erase(id);
   if (!booking.nodes.empty()) return false;
   turns_.remove_need(booking.demand);
+  sum_of_starts_ -= start_of(booking);
   const Counts counts = std::move(bookings_.extract(id).mapped().demand.need.counts);
+  if (liens_.contains(id)) return false;
   take_from(booked_, counts);
   return !counts.empty();
+}
+
+void Books::add_lien(HoldId id, NodeId owner, const Counts& counts) {
+  if (!has_counts_of(id)) add_to(booked_, counts);
+  liens_.try_emplace(id, Lienholders{counts}).first->second.nodes.insert(owner);
+}
+
+void Books::lift_lien(HoldId id, NodeId owner) {
+  const auto lien = liens_.find(id);
+  if (lien == liens_.end() || lien->second.nodes.erase(owner) == 0 || !lien->second.nodes.empty()) return;
+  if (!bookings_.contains(id)) take_from(booked_, lien->second.counts);
+  liens_.erase(lien);
 }
 
 void Books::vacate(HoldId id, NodeBook& node) {
@@ -161,10 +183,8 @@ std::uint64_t Books::free_of(const std::string& name) const {
 }
 
 Duration Books::mean_age() const {
-  Duration sum{};
-  const auto count = static_cast<Duration::rep>(bookings_.size());
-  for (const auto& [id, booking] : bookings_) sum += (timers_.now() - booking.since) / count;
-  return sum;
+  if (bookings_.empty()) return {};
+  return timers_.now().time_since_epoch() - sum_of_starts_ / static_cast<std::int64_t>(bookings_.size());
 }
 
 Occupancy Books::occupancy() const {
@@ -178,6 +198,9 @@ Occupancy Books::occupancy() const {
       if (!need.devices.empty()) add_to(occupancy.devices[node], need.devices);
     }
     add_to(occupancy.counts, need.counts);
+  }
+  for (const auto& [id, lien] : liens_) {
+    if (!bookings_.contains(id)) add_to(occupancy.counts, lien.counts);
   }
   turns_.count_waiting(occupancy);
   for (const auto& [id, node] : nodes_) {

@@ -75,6 +75,9 @@ class Books {
   // Whether counted things have come free.
   bool remove(HoldId id, NodeBook& node);
   void vacate(HoldId id, NodeBook& node);
+  void add_lien(HoldId id, NodeId owner, const Counts& counts);
+  void lift_lien(HoldId id, NodeId owner);
+  bool has_counts_of(HoldId id) const { return bookings_.contains(id) || liens_.contains(id); }
   // A kept node counts as its user's. It books no counted thing, which would lie idle meanwhile.
   void keep(NodeBook& node, Backlog& backlog);
   void stop_keeping(NodeBook& node);
@@ -93,6 +96,11 @@ class Books {
   std::size_t size() const { return bookings_.size() + kept_.size(); }
 
  private:
+  struct Lienholders {
+    Counts counts;
+    std::set<NodeId> nodes;
+  };
+
   void free_room(HoldId id, const Booking& booking, NodeBook& node, Amount amount);
 
   const Roster& roster_;
@@ -100,6 +108,8 @@ class Books {
   Turns& turns_;
   std::map<NodeId, NodeBook> nodes_;
   std::map<HoldId, Booking> bookings_;
+  std::chrono::milliseconds sum_of_starts_{};  // Of those.
+  std::map<HoldId, Lienholders> liens_;
   std::vector<NodeBook*> kept_;  // The longest kept first.
   Counts totals_, booked_;
   std::set<NodeId> awaited_;  // Living nodes that are older than the tenure, and have not reported.

@@ -160,22 +160,23 @@ void Matcher::note_passing(const Backlog& served) {
   }
 }
 
-bool Matcher::could_take(const NodeBook& node, HoldId id, const Booking& booking) const {
+bool Matcher::could_take(const NodeBook& node, HoldId id, const Booking& booking, const Reach& reach) const {
   const Need need = booking.as_granted().need;
   const Capacity& capacity = node.member.capacity;
   const bool has_room = !node.is_short && need.suits(capacity) && node.has_room_for(need);
-  return books_.is_known(node) && node.member.takes_needs() && !roster_.is_suspect(node.member.node) &&
-         (node.holds.contains(id) || has_room);
+  return books_.is_known(node) && reach.is_admitted_by(node.member) &&
+         !roster_.is_suspect(node.member.node) && (node.holds.contains(id) || has_room);
 }
 
-void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
+void Matcher::book_move(HoldId id, NodeId source, NodeBook& to, bool is_to_thing) {
   const Booking& booking = *books_.find(id);
   const Duration age = timers_.now() - booking.since;
   const bool is_booked = to.holds.contains(id);
   const Demand demand = booking.as_granted();
   books_.add(id, demand, to, demand.need.on(to.member.capacity), age);
-  post_.send(to.member.node,
-             Reserve{*tenure_, roster_.incarnation_of(source), {id, demand, true}, age, is_booked});
+  post_.send(
+      to.member.node,
+      Reserve{*tenure_, roster_.incarnation_of(source), {id, demand, true}, age, is_booked, 0, is_to_thing});
 }
 
 // A need that is to leave its node goes before any waiting work.
@@ -188,13 +189,14 @@ void Matcher::grant_wishes() {
     for (auto& [number, node] : books_.nodes()) {
       if (booking == nullptr || number == source || !wish.reach.includes(node.member)) continue;
       if (wish.reach.node == no_node && node.kept_for != nullptr) continue;
-      if (!could_take(node, id, *booking) || (best != nullptr && node.free.cores >= best->free.cores))
+      if (!could_take(node, id, *booking, wish.reach) ||
+          (best != nullptr && node.free.cores >= best->free.cores))
         continue;
       const bool is_named = wish.reach.node != no_node || wish.reach.machine;
       if (is_named || !health_.is_passed_over(booking->demand, node.member)) best = &node;
     }
     if (best != nullptr) {
-      book_move(id, source, *best);
+      book_move(id, source, *best, wish.reach.is_to_thing);
       return true;
     }
     const NodeBook* named = books_.node(wish.reach.node);

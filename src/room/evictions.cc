@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "vproc/requeued.h"
 
 namespace vproc::room {
 namespace {
 
 constexpr Duration question_life = 2s;  // The process that was asked may have moved or ended.
-constexpr Duration beginners_patience = 2s, beginners_pause = 100ms;
-constexpr Duration exits_patience = 2s;
+constexpr Duration readers_pause = 100ms;
 constexpr Terms::Eviction plain_requeue{SIGTERM, 2s};
 
 MoveResult refusal(std::string reason) {
@@ -43,11 +43,12 @@ Evictions::Evictions(Timers& timers, Post& post, Kernel& kernel, const Holds& ho
       parker_(parker),
       lot_(lot),
       sweep_timer_(timers, [this] { questions_.clear(); }),
+      logs_timer_(timers, [this] { review_logs(); }),
       requeue_timer_(timers,
                      [this] {
                        while (!requeues_.empty()) answer_requeues(requeues_.begin()->first, std::nullopt);
                      }),
-      beginning_timer_(timers, [this] { review_beginnings(); }) {
+      reader_timer_(timers, [this] { review_readers(); }) {
   post.on<Question>([this](Incarnation from, const Question& question) {
     Vproc* retrier = kernel_.find(question.retrier);
     if (retrier == nullptr) return;
@@ -83,13 +84,14 @@ void Evictions::evict(HoldId id, Instant latest) {
   if (would_park(id) && parker_.is_in_a_move(id)) return;
   const Vproc* attempt = kernel_.find(lease->holder);
   if (attempt == nullptr) return;
-  if (attempt->ppid() == init_pid) return on_refused(id);  // Nothing is left to queue it again.
+  // An attempt outlives its need only in a job that has a retry left, and that job's next attempt runs it.
+  if (attempt->ppid() == init_pid) return end(*attempt, std::max(latest - timers_.now(), Duration()));
   ask(*attempt, would_park(id) ? Purpose::parking : Purpose::eviction, latest);
 }
 
 void Evictions::requeue(Vproc& process, Done done) {
   if (is_in_lot(process)) {
-    process.exit(Status::evicted());
+    lot_.give_up(process);
     return done(MoveResult());
   }
   const Lease* lease = innermost_attempt(process);
@@ -109,56 +111,131 @@ void Evictions::requeue(Vproc& process, Done done) {
   ask(*attempt, Purpose::requeue);
 }
 
-void Evictions::ask(const Vproc& attempt, Purpose purpose, Instant latest, std::string news) {
-  post_.send(kernel_.node_of_parent(attempt),
-             Question{attempt.pid(), attempt.ppid(), purpose, latest.time_since_epoch(), std::move(news)});
-}
-
-// News that is never heard costs a checkpoint at most, so no frame waits long for a silent node.
-bool Evictions::tell_of_beginning(const Vproc& attempt, std::string news) {
-  const auto waiting = beginnings_.try_emplace(attempt.pid(), timers_.now() + beginners_patience).first;
-  if (waiting->second <= timers_.now()) {
-    beginnings_.erase(waiting);
-    return true;
-  }
-  ask(attempt, Purpose::beginning, {}, std::move(news));
-  beginning_timer_.set_within(beginners_pause);
-  return false;
-}
-
-bool Evictions::awaits_stamps(const Vproc& tenant, Status status, std::function<void()> then) {
-  if (status != Status::evicted() || exits_.erase(tenant.pid()) != 0) return false;
-  const Lease* lease = innermost_attempt(tenant);
-  if (lease == nullptr || lease->holder != tenant.pid() || tenant.ppid() == init_pid ||
-      Kernel::is_interrupted(tenant))
-    return false;
-  exits_[tenant.pid()] = {timers_.now() + exits_patience, std::move(then)};
-  exit_timer_.set_within(exits_patience);
-  ask(tenant, Purpose::ended);
-  return true;
-}
-
-void Evictions::let_exit(Pid attempt) {
-  const auto exit = exits_.find(attempt);
-  if (exit != exits_.end() && exit->second.then) std::exchange(exit->second.then, nullptr)();
-}
-
-void Evictions::review_exits() {
-  std::vector<Pid> overdue;
-  for (const auto& [attempt, exit] : exits_) {
-    if (exit.until <= timers_.now()) {
-      overdue.push_back(attempt);
-    } else {
-      exit_timer_.set_within(exit.until - timers_.now());
+// A need that runs attempts takes the order first, so that it knows what to make of its attempt's end.
+void Evictions::carry_out(Vproc& process, const NeedOrder& order, Done done) {
+  if (!Kernel::is_at_rest(process)) return done(std::nullopt);
+  const bool is_skip = order.kind == NeedOrder::Kind::skip;
+  if (order.operator_id && order.operator_id != process.job().uid)
+    process.add_notice(
+        notice_of_operator(*order.operator_id, is_skip ? "skipped frames" : "requeued frames"));
+  if (is_in_lot(process)) return requeue(process, std::move(done));
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  if (tenancy != nullptr && !tenancy->leases.empty() && tenancy->leases.front().holder == process.pid()) {
+    const Lease& lease = tenancy->leases.front();
+    // The job's next attempt runs again what has outlived its script.
+    if (!is_skip && (tenancy->is_spared || (lease.terms.is_replaceable && process.ppid() != init_pid))) {
+      const Status fate = tenancy->is_spared ? Status::evicted() : status_of_requeued();
+      if (lease.fate && lease.fate != fate) return done(refusal("it is ending already"));
+      const Terms::Eviction how = lease.terms.eviction.value_or(plain_requeue);
+      if (!lease.fate) leases_.end(tenancy->hold, process.pid(), {fate, how.signal, how.grace});
+      return done(MoveResult());
     }
+    if (!lease.is_attempt && !is_skip)
+      return done(refusal("it has none of --each, --retry and --hold, so nothing would queue it again"));
+    if (!is_skip) return requeue(process, std::move(done));
+    if (tenancy->leases.front().is_attempt) {
+      end(process, Duration::max());
+      return done(MoveResult());
+    }
+    const std::function<void()> marked =
+        lifetime_.guard([this, pid = process.pid(), names = order.names, done] {
+          if (kernel_.find(pid) == nullptr) return done(std::nullopt);
+          skip_running(pid, names);
+          done(MoveResult());
+        });
+    if (!tenancy->skip_mark || !kernel_.hooks().record_skip) return marked();
+    return kernel_.hooks().record_skip(process.job(), *tenancy->skip_mark, order.names, marked);
   }
-  for (const Pid attempt : overdue) let_exit(attempt);
+  Pproc& pproc = kernel_.pproc_of(process);
+  if (!pproc.take_order(order))
+    return done(refusal("it is ending, or has read input that cannot be given again"));
+  if (pproc.attempt() == 0) return done(MoveResult());
+  const auto ended = [done = std::move(done), is_skip](const MoveResult& result) {
+    done(result || is_skip || result.error().error != Error::refused ? MoveResult() : result);
+  };
+  kernel_.requeue(process.job().uid, Pid{pproc.attempt()}, ended, NeedOrder{order.kind});
 }
 
-void Evictions::review_beginnings() {
-  std::erase_if(beginnings_, [this](const auto& entry) { return kernel_.find(entry.first) == nullptr; });
-  for (const auto& [attempt, until] : beginnings_) kernel_.find(attempt)->wake();
-  if (!beginnings_.empty()) beginning_timer_.set(beginners_pause);
+// For a need that is its own attempt.
+void Evictions::skip_running(Pid need, const std::string& names) {
+  Vproc& process = *kernel_.find(need);
+  if (Kernel::has_died(process) || Kernel::tenancy_of(process) == nullptr || fate_of(process)) return;
+  Tenancy tenancy = *Kernel::tenancy_of(process);
+  if (tenancy.attempt) tenancy.attempt->is_skipped = true;
+  const HoldId hold = tenancy.hold;
+  Kernel::set_tenancy(process, std::move(tenancy));
+  process.add_notice(notice_of_skip(names));
+  leases_.end(hold, need, {Status::exited(0), plain_requeue.signal, plain_requeue.grace});
+}
+
+void Evictions::ask(const Vproc& attempt, Purpose purpose, Instant latest) {
+  post_.send(kernel_.node_of_parent(attempt),
+             Question{attempt.pid(), attempt.ppid(), purpose, latest.time_since_epoch()});
+}
+
+bool Evictions::has_need_opened_log(const Vproc& attempt) {
+  const auto [entry, is_new] = logs_.try_emplace(attempt.pid());
+  if (is_new) ask(attempt, Purpose::opening_log);
+  logs_timer_.set_within(readers_pause);
+  return entry->second || attempt.ppid() == init_pid;
+}
+
+// Once an attempt has its lease, its command has begun.
+void Evictions::review_logs() {
+  std::erase_if(logs_, [this](const auto& entry) {
+    Vproc* attempt = kernel_.find(entry.first);
+    const Tenancy* tenancy = attempt != nullptr ? Kernel::tenancy_of(*attempt) : nullptr;
+    if (tenancy == nullptr || !tenancy->is_on_its_way) return true;
+    if (attempt->ppid() == init_pid) attempt->wake();
+    if (attempt->ppid() != init_pid && !entry.second) ask(*attempt, Purpose::opening_log);
+    return false;
+  });
+  if (!logs_.empty()) logs_timer_.set(readers_pause);
+}
+
+void Evictions::watch_inputs(Vproc& attempt, std::vector<std::uint64_t> inputs) {
+  if (inputs.empty()) return;
+  Tenancy tenancy = *Kernel::tenancy_of(attempt);
+  tenancy.leases.back().inputs = std::move(inputs);
+  tenancy.leases.back().need = attempt.ppid();
+  Kernel::set_tenancy(attempt, std::move(tenancy));
+}
+
+void Evictions::tell_of_input(const Vproc& tenant, const Lease& lease) {
+  if (readers_.try_emplace(lease.holder, Reader{Kernel::tenancy_of(tenant)->hold, lease.need}).second)
+    ask_for_reader(lease.holder);
+}
+
+// No attempt can follow one that has lost its need, or whose exit has been reported. One that is not here may
+// also be on the other side of a move, which its reader then waits out.
+void Evictions::ask_for_reader(Pid attempt) {
+  const Reader& reader = readers_.at(attempt);
+  const Hold* hold = holds_.find(reader.hold);
+  const Vproc* holder = kernel_.find(attempt);
+  const bool may_be_retried =
+      hold != nullptr && (holder != nullptr ? holder->ppid() == reader.need : !hold->peers().empty());
+  if (!may_be_retried) return let_read(attempt);
+  if (holder != nullptr) ask(*holder, Purpose::taking_input);
+  reader_timer_.set_within(readers_pause);
+}
+
+void Evictions::review_readers() {
+  for (const auto& [attempt, reader] : std::map(readers_)) ask_for_reader(attempt);
+}
+
+void Evictions::let_read(Pid attempt) {
+  const auto reader = readers_.extract(attempt);
+  const Hold* hold = reader ? holds_.find(reader.mapped().hold) : nullptr;
+  if (hold == nullptr) return;
+  for (const Pid pid : hold->tenants) {
+    Vproc& tenant = *kernel_.find(pid);
+    Tenancy tenancy = *Kernel::tenancy_of(tenant);
+    const auto lease = std::ranges::find(tenancy.leases, attempt, &Lease::holder);
+    if (lease == tenancy.leases.end()) continue;
+    lease->inputs.clear();
+    Kernel::set_tenancy(tenant, std::move(tenancy));
+    tenant.wake();
+  }
 }
 
 std::optional<Evictions::Purpose> Evictions::question_for(Pid retrier) const {
@@ -173,18 +250,19 @@ void Evictions::answer(Pid retrier, bool could) {
 }
 
 void Evictions::on(const Reply& reply) {
-  const auto& [pid, retrier, purpose, latest, news] = reply.question;
+  const auto& [pid, retrier, purpose, latest] = reply.question;
   if (purpose == Purpose::going_on) return lot_.on_answer(pid, reply.could);
+  if (purpose == Purpose::taking_input) return let_read(pid);
   Vproc* attempt = kernel_.find(pid);
-  if (purpose == Purpose::beginning) {
-    if (attempt == nullptr || !beginnings_.contains(pid)) return;
-    beginnings_.at(pid) = timers_.now();
+  if (purpose == Purpose::opening_log) {
+    if (attempt == nullptr || !logs_.contains(pid)) return;
+    logs_[pid] = true;
     return attempt->wake();
   }
-  if (purpose == Purpose::frozen || purpose == Purpose::ended) {
+  if (purpose == Purpose::frozen) {
     const Tenancy* tenancy = attempt != nullptr ? Kernel::tenancy_of(*attempt) : nullptr;
     if (tenancy != nullptr) parker_.on_freeze_noted(tenancy->hold);
-    return let_exit(pid);
+    return;
   }
   if (attempt == nullptr || innermost_attempt(*attempt) == nullptr || fate_of(*attempt) ||
       Kernel::has_died(*attempt))

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "base/lifetime.h"
 #include "room/leases.h"
 #include "room/parker.h"
 
@@ -27,27 +28,32 @@ class Evictions {
   bool would_park(HoldId id) const;
   bool is_parking(HoldId id) const { return parker_.is_parking(id); }
   void requeue(Vproc& process, Done done);
+  // It succeeds once the need has taken the order, which may be before its attempt has ended.
+  void carry_out(Vproc& process, const NeedOrder& order, Done done);
   void ask_if_may_go_on(const Vproc& attempt) { ask(attempt, Purpose::going_on); }
   void tell_of_freeze(const Vproc& attempt) { ask(attempt, Purpose::frozen); }
-  // An evicted attempt's exit waits likewise, since whoever gets its room may write its outputs. As
-  // RoomKeeper::awaits_remains.
-  bool awaits_stamps(const Vproc& tenant, Status status, std::function<void()> then);
-  // Gives `news` to the `need --retry` of an attempt that is about to begin. It is repeated until it gives
-  // true, and the attempt is woken meanwhile.
-  bool tell_of_beginning(const Vproc& attempt, std::string news);
+  // For the attempt of a kept frame, which is woken when that becomes true.
+  bool has_need_opened_log(const Vproc& attempt);
+  // For an attempt that is about to begin: see Lease::inputs.
+  static void watch_inputs(Vproc& attempt, std::vector<std::uint64_t> inputs);
+  void tell_of_input(const Vproc& tenant, const Lease& lease);  // As RoomKeeper's.
 
   // For `need --retry`, which is woken when it is asked. The first three ask whether its attempt could be run
   // again, and `going_on` whether its files are as they were when it was parked. The rest only wait until it
   // has taken note.
-  enum class Purpose : std::uint8_t { eviction, requeue, parking, going_on, frozen, beginning, ended };
+  enum class Purpose : std::uint8_t {
+    eviction,
+    requeue,
+    parking,
+    going_on,
+    frozen,
+    taking_input,
+    opening_log
+  };
   std::optional<Purpose> question_for(Pid retrier) const;
-  const std::string& news_for(Pid retrier) const { return questions_.at(retrier).second.news; }
-  NodeId asker_of(Pid retrier) const { return questions_.at(retrier).first.node; }
   void answer(Pid retrier, bool could);
 
-  std::size_t size() const {
-    return questions_.size() + requeues_.size() + beginnings_.size() + exits_.size();
-  }
+  std::size_t size() const { return questions_.size() + requeues_.size() + readers_.size() + logs_.size(); }
 
   std::function<void(HoldId)> on_refused = [](HoldId) {};  // The need that was to be evicted must run on.
 
@@ -57,18 +63,19 @@ class Evictions {
     Pid attempt, retrier;
     Purpose purpose = Purpose::eviction;
     Duration latest{};  // For an eviction, on the asker's clock.
-    std::string news;
   };
   struct Reply;
-  struct Exit {
-    Instant until;
-    std::function<void()> then;  // Null once it may be reported.
+  struct Reader {
+    HoldId hold;
+    Pid need;
   };
 
-  void ask(const Vproc& attempt, Purpose purpose, Instant latest = {}, std::string news = {});
-  void review_beginnings();
-  void let_exit(Pid attempt);
-  void review_exits();
+  void ask(const Vproc& attempt, Purpose purpose, Instant latest = {});
+  void skip_running(Pid need, const std::string& names);
+  void review_logs();
+  void ask_for_reader(Pid attempt);
+  void review_readers();
+  void let_read(Pid attempt);
   void on(const Reply& reply);
   void end(const Vproc& attempt, Duration most_grace);
   void answer_requeues(Pid attempt, const std::optional<MoveResult>& result);
@@ -82,10 +89,10 @@ class Evictions {
   ParkingLot& lot_;
   std::map<Pid, std::pair<Incarnation, Question>> questions_;
   std::multimap<Pid, Done> requeues_;  // By attempt.
-  std::map<Pid, Instant> beginnings_;  // By attempt: until when it waits to be heard.
-  std::map<Pid, Exit> exits_;          // By attempt.
-  Timer sweep_timer_, requeue_timer_, beginning_timer_;
-  Timer exit_timer_{timers_, [this] { review_exits(); }};
+  std::map<Pid, Reader> readers_;      // By attempt.
+  std::map<Pid, bool> logs_;           // By attempt: whether its need has answered.
+  Timer sweep_timer_, logs_timer_, requeue_timer_, reader_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace vproc::room

@@ -15,7 +15,7 @@ Holds::Holds(Roster& roster, Timers& timers, Post& post, Liaison& liaison)
 }
 
 void Holds::report() {
-  Holdings holdings;
+  Holdings holdings{.liens = liens_};
   for (const auto& [id, hold] : holds_)
     holdings.rows.push_back({id, hold.demand, hold.amount, timers_.now() - hold.since});
   liaison_.tell(std::move(holdings));
@@ -46,8 +46,9 @@ void Holds::on(const Reserve& order) {
     const Devices free = need.devices.empty() ? Devices() : free_devices();
     const bool fits = need.suits(self.capacity) && Amount::of(self.capacity).covers(held_ + amount) &&
                       covers(count_devices(free), need.devices);
-    const bool is_welcome = self.takes_needs() || (!grant.is_move && order.source == roster_.self() &&
-                                                   grant.demand.is_stuck_on(self, roster_.view()));
+    const bool is_welcome =
+        self.takes_needs() || (order.is_to_thing && self.takes_work) ||
+        (!grant.is_move && order.source == roster_.self() && grant.demand.is_stuck_on(self, roster_.view()));
     if (!fits || !is_welcome || !has_source || order.is_booked) {
       RARE("node refuses what the matcher has chosen it for");
       if (!order.is_booked) liaison_.tell(Released{grant.hold});
@@ -117,6 +118,31 @@ void Holds::vacate(HoldId id) {
   held_ = held_ - std::exchange(hold.amount, {});
   hold.demand.need = hold.demand.need.without_room();
   liaison_.tell(Vacated{id});
+}
+
+bool Holds::restore(HoldId id, const Demand& demand, const Devices& devices, Duration age) {
+  const Capacity& capacity = roster_.find(roster_.here())->capacity;
+  const Amount amount = demand.need.on(capacity);
+  Devices missing = devices;
+  remove_devices(missing, free_devices());
+  if (holds_.contains(id) || !Amount::of(capacity).covers(held_ + amount) ||
+      !std::ranges::all_of(missing, [](const auto& kind) { return kind.second.empty(); }))
+    return false;
+  held_ = held_ + amount;
+  holds_[id] = {demand, amount, timers_.now() - age, devices};
+  pin(id);
+  return true;
+}
+
+void Holds::pass_to(HoldId id, JobId job) {
+  Hold& hold = holds_.at(id);
+  if (std::exchange(hold.demand.job, job) == job) return;
+  liaison_.tell(Holdings{.rows = {{id, hold.demand, hold.amount, timers_.now() - hold.since}}});
+}
+
+void Holds::set_lien(HoldId id, const Counts& counts) {
+  const bool has_changed = counts.empty() ? liens_.erase(id) != 0 : liens_.try_emplace(id, counts).second;
+  if (has_changed) liaison_.tell(Lien{id, counts});
 }
 
 void Holds::release_if_unused(HoldId id) {

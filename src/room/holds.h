@@ -49,6 +49,11 @@ class Holds {
   void note_none_at(HoldId id, Incarnation node);
   // Frees its cores and memory.
   void vacate(HoldId id);
+  // For a kept frame that an earlier incarnation has left, before any matcher has called. The hold is pinned.
+  // False if this node no longer has that room.
+  bool restore(HoldId id, const Demand& demand, const Devices& devices, Duration age);
+  void pass_to(HoldId id, JobId job);              // A later attempt of its job.
+  void set_lien(HoldId id, const Counts& counts);  // See Lien.
 
   std::function<void(HoldId)> on_released;
 
@@ -63,6 +68,7 @@ class Holds {
   Post& post_;
   Liaison& liaison_;
   std::map<HoldId, Hold> holds_;
+  std::map<HoldId, Counts> liens_;
   Amount held_;
   Devices named_devices_;
 };

@@ -32,6 +32,8 @@ Matcher::Matcher(Roster& roster, Timers& timers, Post& post)
       tick_timer_(timers, [this] { tick(); }),
       clearing_timer_(timers, [this] { evict(); }) {
   listen<Holdings>();
+  listen<Lien>();
+  listen<Overlapping>();
   listen<Waiting>();
   listen<Released>();
   listen<Vacated>();
@@ -82,8 +84,9 @@ void Matcher::end_tenure(bool keeps_seat) {
   health_.clear();
 }
 
-// What a dead node held is free at its verdict, counted things too. It cannot have passed a need on unknown
-// to these books, since a need leaves only for room that is in them already.
+// What a dead node held is free at its verdict, and so are its counted things, but for those under a lien. It
+// cannot have passed a need on unknown to these books, since a need leaves only for room that is in them
+// already.
 void Matcher::bury(const NodeSet& dead) {
   const auto is_dead = [&](NodeId node) { return dead.test(number_of(node)); };
   books_.end_offers_to(dead);
@@ -114,7 +117,13 @@ void Matcher::bury(const NodeSet& dead) {
 
 void Matcher::on(NodeId from, const Holdings& holdings) {
   NodeBook& node = *books_.node(from);
-  for (const Holdings::Row& row : holdings.rows) books_.add(row.hold, row.demand, node, row.amount, row.age);
+  for (const Holdings::Row& row : holdings.rows) {
+    // A kept frame has passed to its job's next attempt.
+    if (node.holds.contains(row.hold) && books_.find(row.hold)->demand.job != row.demand.job)
+      release(row.hold, node);
+    books_.add(row.hold, row.demand, node, row.amount, row.age);
+  }
+  for (const auto& [hold, counts] : holdings.liens) books_.add_lien(hold, from, counts);
   const bool was_complete = books_.is_complete();
   books_.note_report(node);
   look_at(from);
@@ -122,6 +131,18 @@ void Matcher::on(NodeId from, const Holdings& holdings) {
     for (const NodeId beside : roster_.machines().nodes_beside(from)) look_at(beside);
   }
   if (books_.is_complete() && !was_complete) look_everywhere();
+}
+
+void Matcher::on(NodeId from, const Lien& lien) {
+  if (lien.counts.empty()) {
+    books_.lift_lien(lien.hold, from);
+    claims_.end_waivers();
+    return look_everywhere();
+  }
+  const auto is_free = [this](const auto& count) { return books_.free_of(count.first) >= count.second; };
+  if (books_.has_counts_of(lien.hold) || !books_.is_complete() || std::ranges::all_of(lien.counts, is_free))
+    return books_.add_lien(lien.hold, from, lien.counts);
+  post_.send(from, LienRefused{lien.hold});
 }
 
 void Matcher::on(NodeId from, const Waiting& waiting) {

@@ -21,6 +21,8 @@ class Matcher {
   Turns::SettingsOf settings_of = [](JobId) { return JobSettings(); };
   void reread_settings(JobId job);
   void reread_all_settings();
+  // A phrase for what holds most of each job's queued needs back, unless that is only its own running ones.
+  std::map<JobId, std::string> explain_waits(const std::vector<JobId>& jobs);
   // For measurements: a node has begun or ceased to be kept for a wide need.
   std::function<void(NodeId node, bool is_kept)> on_kept = [](NodeId, bool) {};
 
@@ -42,6 +44,8 @@ class Matcher {
     bool is_for_newcomer = false;
   };
 
+  struct Prospects;
+
   // Handles a node's messages of this tenure, and drops those of any other.
   template <class M>
   void listen() {
@@ -54,6 +58,8 @@ class Matcher {
   void end_tenure(bool keeps_seat);
   void bury(const NodeSet& dead);
   void on(NodeId from, const Holdings& holdings);
+  void on(NodeId from, const Lien& lien);
+  void on(NodeId /*from*/, const Overlapping& news) { turns_.on(news); }
   void on(NodeId from, const Waiting& waiting);
   void on(NodeId from, const Released& released);
   void on(NodeId from, const Vacated& vacated);
@@ -88,10 +94,14 @@ class Matcher {
   Choice choose(const NodeBook& node);
   void note_passing(const Backlog& served);
 
+  Prospects prospects_of(const Backlog& backlog);
+  std::string explain_shortage(const Backlog& backlog) const;
+  std::string explain_wait(const Backlog& backlog, const Prospects& prospects);
+
   void grant_wishes();
   bool take_from_kept_node(NodeBook& node, const Backlog* other_use);
-  bool could_take(const NodeBook& node, HoldId id, const Booking& booking) const;
-  void book_move(HoldId id, NodeId source, NodeBook& to);
+  bool could_take(const NodeBook& node, HoldId id, const Booking& booking, const Reach& reach = {}) const;
+  void book_move(HoldId id, NodeId source, NodeBook& to, bool is_to_thing = false);
 
   Roster& roster_;
   Timers& timers_;

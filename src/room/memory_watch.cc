@@ -13,6 +13,7 @@ namespace {
 constexpr Duration review_period = 20ms;
 constexpr Duration weighing_patience = 2s;  // After that, only what is certain of a program counts.
 constexpr Duration weighing_pause = 500ms;  // Weighing a large program is costly.
+constexpr Duration peak_period = 10s;       // Programs may copy shared pages, with no change in their sizes.
 constexpr std::size_t evictions_remembered = 256;
 // A machine is short of memory with less than a sixteenth of it available, or this much if that is less.
 constexpr std::uint64_t greatest_reserve = std::uint64_t{4} << 30;
@@ -32,6 +33,7 @@ MemoryWatch::MemoryWatch(Roster& roster, Timers& timers, Kernel& kernel, Room& r
   add_listener(kernel.hooks().metered, [this](const Vproc& process, std::uint64_t, std::int64_t more_memory) {
     on_metered(process, more_memory);
   });
+  add_listener(room.hooks().released, [this](HoldId need) { last_weighings_.erase(need); });
   add_listener(room.liaison().called, [this] {
     has_told_shortage_ = false;
     tell_matcher();
@@ -80,7 +82,10 @@ void MemoryWatch::on_metered(const Vproc& process, std::int64_t more_memory) {
     inquiries_.try_emplace(group);
     timer_.set_within(review_period);
   };
-  if (const Group group = room_of(process)) suspect(group);
+  if (const Group group = room_of(process)) {
+    if (room_.hooks().measured) room_.hooks().measured(*group, bytes);
+    suspect(group);
+  }
   if (!room_.holds().all().empty() && total_ > roster_.find(roster_.here())->capacity.memory)
     suspect(std::nullopt);
 }
@@ -100,10 +105,22 @@ bool MemoryWatch::advance(Group group, Inquiry& inquiry) {
   if (timers_.now() < inquiry.deadline) return true;
   const std::vector<Vproc*> programs = programs_in(group);
   const std::uint64_t resident = resident_bytes(programs);
-  if (!is_too_much(group, resident, resident)) return false;
+  const bool asks_for_peak = group && is_peak_in_question(*group, programs);
+  if (!asks_for_peak && !is_too_much(group, resident, resident)) return false;
+  if (asks_for_peak) last_weighings_[*group] = {resident, timers_.now()};
   inquiry = {Stage::weighing, timers_.now() + weighing_patience};
   for (Vproc* program : programs) kernel_.pproc_of(*program).weigh();
   return true;
+}
+
+// A difference of a sixteenth is not worth a weighing.
+bool MemoryWatch::is_peak_in_question(HoldId need, const std::vector<Vproc*>& programs) const {
+  const std::uint64_t resident = resident_bytes(programs), nearly_all = resident - resident / 16;
+  const auto is_nearly_all = [&](const Vproc* program) { return resident_.at(program->pid()) >= nearly_all; };
+  if (programs.empty() || std::ranges::any_of(programs, is_nearly_all)) return false;
+  const auto last = last_weighings_.find(need);
+  return last == last_weighings_.end() || last->second.resident < nearly_all ||
+         timers_.now() - last->second.at >= peak_period;
 }
 
 bool MemoryWatch::judge(Group group, Inquiry& inquiry) {
@@ -120,6 +137,7 @@ bool MemoryWatch::judge(Group group, Inquiry& inquiry) {
     all.files.insert(weight->files.begin(), weight->files.end());
   }
   const std::uint64_t sum = std::max(bytes_in(all), largest.first);
+  if (group && room_.hooks().measured) room_.hooks().measured(*group, sum);
   if (!is_too_much(group, sum, largest.first)) {
     inquiry = {.deadline = timers_.now() + weighing_pause};
     return true;

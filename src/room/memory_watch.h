@@ -2,7 +2,8 @@
 //
 // A need whose programs together outgrow it loses the largest. When a node that holds needs is short, the
 // largest program that asked for nothing is moved away, or ended if it cannot be. Resident sizes count shared
-// pages many times over, so they only raise the suspicion: nobody is ended before all have been weighed.
+// pages many times over, so they only raise the suspicion: nobody is ended before all have been weighed. For
+// the same reason a need of several programs is weighed now and then for its peak.
 //
 // The machine itself may run short, because of programs that are not ours. The matcher then grants nothing
 // here, and the balancer moves programs away.
@@ -37,10 +38,16 @@ class MemoryWatch {
     Pid victim;
   };
 
+  struct Weighing {
+    std::uint64_t resident = 0;
+    Instant at;
+  };
+
   void on_metered(const Vproc& process, std::int64_t more_memory);
   void tell_matcher();
   void review();
   bool advance(Group group, Inquiry& inquiry);  // False once it is over.
+  bool is_peak_in_question(HoldId need, const std::vector<Vproc*>& programs) const;
   bool judge(Group group, Inquiry& inquiry);
   std::vector<Vproc*> programs_in(Group group) const;
   std::uint64_t resident_bytes(const std::vector<Vproc*>& programs) const;
@@ -60,6 +67,7 @@ class MemoryWatch {
   bool is_short_ = false, is_nearly_out_ = false;  // The machine.
   bool has_told_shortage_ = false;
   std::map<Group, Inquiry> inquiries_;
+  std::map<HoldId, Weighing> last_weighings_;
   std::deque<Pid> evicted_;  // Lately. One that comes back and must go again has found no room anywhere.
   Timer timer_;
 };

@@ -98,11 +98,11 @@ bool Mover::would_outgrow(const Hold& hold) const {
   return hold.amount != Amount() && sum > largest && sum > hold.amount.memory;
 }
 
-void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named) {
+void Mover::move(HoldId id, NodeId to, bool force, Done done, Pid named, bool is_to_thing) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr || !hold->awaited.empty() || is_parked(*hold)) return done(std::nullopt);
   if (!hold->devices.empty()) return done(refusal_for_devices(*hold));
-  Move move{.reach = {.node = to, .tags = inner_tags(*hold)},
+  Move move{.reach = {.node = to, .tags = inner_tags(*hold), .is_to_thing = is_to_thing},
             .force = force,
             .done = std::move(done),
             .named = named};
@@ -126,7 +126,7 @@ bool Mover::is_worth_waiting(HoldId id) const {
   const Move& move = moves_.at(id);
   if (!move.waits || kernel_.find(move.named) == nullptr || is_tied(*holds_.find(id))) return false;
   return std::ranges::any_of(roster_.view().members, [&](const Member& node) {
-    return node.takes_needs() && move.reach.includes(node) &&
+    return move.reach.is_admitted_by(node) && move.reach.includes(node) &&
            holds_.find(id)->demand.need.suits(node.capacity);
   });
 }
@@ -221,7 +221,8 @@ void Mover::step(HoldId id) {
     due_.push_back(id);
     step_timer_.set_within(result ? 0ms : 1ms);  // A tenant that is ending may take a moment to go.
   };
-  kernel_.migrate(pid, move.to, is_trial ? MovePurpose::trial : MovePurpose::to_room, move.force, answered);
+  kernel_.migrate(pid, move.to, is_trial ? MovePurpose::trial : MovePurpose::to_room, move.force, answered,
+                  move.reach.is_to_thing);
 }
 
 void Mover::finish(HoldId id, const MoveResult& result) {

@@ -18,7 +18,7 @@ class Mover {
 
   // To that node, or with no_node to any that has room soon. If a user has named one tenant, a failure means
   // that this one has not left, or is back.
-  void move(HoldId id, NodeId to, bool force, Done done, Pid named = {});
+  void move(HoldId id, NodeId to, bool force, Done done, Pid named = {}, bool is_to_thing = false);
   // Waits for room there for as long as `waiter` lives, if some node of the machine could ever have it.
   void move_within(HoldId id, Reach reach, Pid waiter, Done done);
   // Room has been booked, because this node asked or because the matcher wants this node emptied.

@@ -19,9 +19,10 @@ constexpr std::size_t longest_name = 200, longest_log = 4095;
 constexpr std::uint32_t largest_number = 1'000'000;
 constexpr double largest_size = 0x1p50;
 constexpr std::string_view units = "KMGT";
-constexpr auto options_with_values = std::to_array<std::string_view>(
-    {"-c", "-m", "-r", "-t", "-i", "-o", "--retry", "--on", "--timeout", "--evict", "--name", "--log"});
-constexpr std::string_view local_tmp_option = "--local-tmp";
+constexpr auto options_with_values =
+    std::to_array<std::string_view>({"-c", "-m", "-r", "-t", "-i", "-o", "--retry", "--on", "--timeout",
+                                     "--evict", "--name", "--log", "--each", "--chunk"});
+constexpr std::string_view local_tmp_option = "--local-tmp", keep_option = "--keep", hold_option = "--hold";
 
 // Without a value that is joined to it.
 std::string_view option_in(std::string_view word) {
@@ -108,6 +109,11 @@ Parsed<void> set_text(std::string& text, std::string_view value, std::size_t lon
   return {};
 }
 
+Parsed<void> set_frames(EachOptions& each, std::string_view text) {
+  if (!each.frames.empty()) return complain("it is given twice: join the lists with a comma");
+  return parse_frames(text).map([&](std::vector<FrameNumber> frames) { each.frames = std::move(frames); });
+}
+
 Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_view value) {
   Need& need = options.need;
   if (option == "-c") return parse_whole(value, 1).map([&](std::uint32_t cores) { need.cores = cores; });
@@ -120,8 +126,13 @@ Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_vi
   if (option == "-o") return add_file(options.files.outputs, value);
   if (option == "--name") return set_text(options.labels.ensure().name, value, longest_name);
   if (option == "--log") return set_text(options.labels.ensure().log, value, longest_log);
+  if (option == "--each") return set_frames(options.each.ensure(), value);
+  if (option == "--chunk")
+    return parse_whole(value, 1).map([&](std::uint32_t frames) { options.each.ensure().chunk = frames; });
   if (option == "--on") return add_reasons(options.terms.retry_on, value);
   if (option == "--timeout") return set_timeout(options.terms, value);
+  if (option == keep_option)
+    return parse_seconds(value).map([&](Duration patience) { options.terms.keeping = Keeping{patience}; });
   if (option == "--evict") return set_eviction(options.terms, value);
   return parse_whole(value, 0).map([&](std::uint32_t retries) { options.retries = retries; });
 }
@@ -142,6 +153,7 @@ Parsed<ProgramNeeds::value_type> parse_program_need(std::string_view text) {
   if (!options) return complain("the need of {}: {}", program, options.error());
   if (options->length != words.size())
     return complain("the need of {}: '{}' is not an option", program, words[options->length]);
+  if (options->each) return complain("the need of {}: only 'need' itself takes --each", program);
   std::erase(words, "--");
   return ProgramNeeds::value_type{program, std::move(words)};
 }
@@ -190,8 +202,8 @@ std::string Need::describe() const {
 }
 
 std::size_t length_of_option(std::string_view word) {
-  if (word == local_tmp_option) return 1;
   const std::string_view option = option_in(word);
+  if (word == local_tmp_option || word == hold_option || option == keep_option) return 1;
   if (std::ranges::count(options_with_values, option) == 0) return 0;
   return option == word ? 2 : 1;
 }
@@ -209,6 +221,19 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
       options.has_local_tmp = true;
       continue;
     }
+    // With --hold, a wrangler can mend a frame while the rest go on. It is off because a job then waits for a
+    // person. Use it for a detached shot that somebody watches (journal/held-frames.md).
+    if (word == hold_option) {
+      options.holds = true;
+      continue;
+    }
+    // With --keep, a frame outlives its node's failure, and runs at Linux's own speed. It is off because such
+    // a frame cannot move, and may wait a minute to start. Use it for frames of hours
+    // (journal/kept-frames.md).
+    if (word == keep_option) {
+      options.terms.keeping = Keeping{};
+      continue;
+    }
     const bool is_long = word.starts_with("--");
     const std::string_view option = option_in(word);
     // With --retry, a command outlives its node. No reason for the default is recorded, but a lost attempt
@@ -223,11 +248,18 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
     if (options.need.counts.size() + options.need.tags.size() > most_labels)
       return complain("a need may name {} tags and counted things", most_labels);
   }
+  if (options.each && options.each->frames.empty()) return complain("--chunk needs --each FRAMES");
   if (options.terms.retry_on != Terms::Reasons() && !options.retries)
     return complain("--on needs --retry N, which says how often to try again");
   if (options.terms.eviction && options.terms.eviction->parks && options.has_local_tmp)
     return complain("a need with --local-tmp cannot be parked; give --evict SIGNAL:SECONDS");
-  if (options.terms.eviction && !options.retries) options.retries = 0;
+  if (options.terms.keeping && !options.retries)
+    return complain("--keep needs --retry N, which says how often it may start afresh");
+  if (options.terms.keeping && options.terms.eviction && options.terms.eviction->parks)
+    return complain("a kept frame cannot be parked; give --evict SIGNAL:SECONDS");
+  if (options.terms.keeping && options.has_local_tmp)
+    return complain("--local-tmp goes with its attempt, so a frame that has it cannot be kept");
+  if ((options.terms.eviction || options.holds) && !options.retries) options.retries = 0;
   return options;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/box.h"
+#include "base/frame_list.h"
 #include "link/roster.h"
 #include "vproc/tenancy.h"
 
@@ -56,6 +57,13 @@ struct NeedFiles {
 // As given by --name and --log.
 struct NeedLabels {
   std::string name, log;
+  std::optional<FrameSpan> frames;  // If it is one of the needs of --each.
+};
+
+// As given by --each and --chunk.
+struct EachOptions {
+  std::vector<FrameNumber> frames;
+  std::optional<std::uint32_t> chunk;
 };
 
 struct NeedOptions {
@@ -64,7 +72,9 @@ struct NeedOptions {
   Terms terms;
   NeedFiles files;
   Box<NeedLabels> labels;
+  Box<EachOptions> each;
   bool has_local_tmp = false;
+  bool holds = false;      // By --hold.
   std::size_t length = 0;  // How many words were options.
 };
 

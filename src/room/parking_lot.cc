@@ -21,12 +21,6 @@ void tell(Vproc& holder, std::string text) {
   holder.add_notice({.text = std::move(text), .forbids_success = false, .nodes = {holder.node()}});
 }
 
-void start_afresh(Vproc& holder, std::string_view why) {
-  RARE("a parked need starts afresh");
-  if (!Kernel::has_died(holder)) tell(holder, "a parked need was given up, since " + std::string(why));
-  holder.exit(Status::evicted());
-}
-
 }  // namespace
 
 ParkingLot::ParkingLot(const Roster& roster, Timers& timers, Kernel& kernel, Holds& holds, Queue& queue,
@@ -66,12 +60,6 @@ void ParkingLot::leave_room(Vproc& process) {
 
 void ParkingLot::on_woken(Vproc& process) {
   const Pid holder = Kernel::parked_as(process)->holder();
-  // One's end is the end of all. So a signal that the holder has not had too waits until the need goes on.
-  const Vproc* first = kernel_.find(holder);
-  const SignalMask shared = process.pending() & (first != nullptr ? first->pending() : 0);
-  const SignalMask fatal = shared & kernel_.pproc_of(process).fatal_signals();
-  if (fatal != 0 && !Kernel::is_stopped(process))
-    return process.exit(Status::killed(std::countr_zero(fatal) + 1));
   if (holder == process.pid()) {
     stays_.try_emplace(holder);
   } else {
@@ -81,12 +69,68 @@ void ParkingLot::on_woken(Vproc& process) {
   review_timer_.set_within(review_period);
 }
 
+SignalMask ParkingLot::fatal_signals_of(const Vproc& member) const {
+  SignalMask fatal = kernel_.pproc_of(*kernel_.find(member.pid())).fatal_signals();
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if (default_action(signal) == DefaultAction::terminate &&
+        member.disposition(signal) == Disposition::default_action)
+      fatal |= bit_of(signal) & ~member.blocked();
+  }
+  return member.pending() & fatal;
+}
+
+// A signal that does nothing by default is not missed.
+bool ParkingLot::has_handler_due(const Vproc& member) const {
+  const SignalMask caught = member.pending() & ~fatal_signals_of(member);
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((caught & bit_of(signal)) != 0 && default_action(signal) == DefaultAction::terminate) return true;
+  }
+  return false;
+}
+
+// Whether it may end here and now. Ctrl-C cannot wait for room. Any other signal does, unless none of the
+// need's processes would run again.
+bool ParkingLot::is_doomed(const Vproc& holder, const Ticket& ticket) const {
+  const auto would_just_die = [this](Pid pid) {
+    const Vproc* member = kernel_.find(pid);
+    if (member == nullptr) return false;
+    return Kernel::has_died(*member) ||
+           (fatal_signals_of(*member) != 0 && !has_handler_due(*member) && !Kernel::is_stopped(*member));
+  };
+  if (Kernel::is_interrupted(holder)) return fatal_signals_of(holder) != 0;
+  return std::ranges::all_of(ticket.company, would_just_die);
+}
+
+void ParkingLot::give_up(Vproc& process) {
+  Vproc* holder = kernel_.find(Kernel::parked_as(process)->holder());
+  const SignalMask fatal = holder != nullptr && is_in_lot(*holder) ? fatal_signals_of(*holder) : 0;
+  if (fatal == 0) return process.exit(Status::evicted());
+  for (const Pid pid : ticket_of(*holder).company) {
+    if (const Vproc* member = kernel_.find(pid); member != nullptr && has_handler_due(*member))
+      holder->add_notice({"a parked need was ended by a signal before it could handle an earlier one"});
+  }
+  holder->exit(Status::killed(std::countr_zero(fatal) + 1));
+}
+
+void ParkingLot::start_afresh(Vproc& holder, std::string_view why) {
+  RARE("a parked need starts afresh");
+  if (!Kernel::has_died(holder)) tell(holder, "a parked need was given up, since " + std::string(why));
+  give_up(holder);
+}
+
 void ParkingLot::on_left(Vproc& process, std::optional<Status> status) {
   stays_.erase(process.pid());
   followers_.erase(process.pid());
   Vproc* holder = kernel_.find(Kernel::parked_as(process)->holder());
   if (!status || holder == nullptr || !is_in_lot(*holder)) return;
-  for (const Pid pid : ticket_of(*holder).company) {
+  Ticket ticket = ticket_of(*holder);
+  // SIGKILL cannot wait until the need goes on. The rest go on without that one, and its parent collects it.
+  if (status == Status::killed(SIGKILL) && holder != &process && !Kernel::has_died(*holder)) {
+    std::erase(ticket.company, process.pid());
+    Kernel::set_parked(*holder, Parked{Kernel::parked_as(*holder)->tenancy, encode(ticket)});
+    return attend(holder->pid());
+  }
+  for (const Pid pid : ticket.company) {
     if (Vproc* other = kernel_.find(pid)) other->exit(*status);
   }
 }
@@ -99,6 +143,7 @@ void ParkingLot::attend(Pid holder) {
 void ParkingLot::step(Vproc& holder, Stay& stay) {
   if (!Kernel::is_at_rest(holder)) return;
   const Ticket ticket = ticket_of(holder);
+  if (is_doomed(holder, ticket)) return give_up(holder);
   if (Kernel::tenancy_of(holder) == nullptr) return wait_for_room(holder, stay, ticket);
   const Tenancy granted = *Kernel::tenancy_of(holder);
   if (holds_.find(granted.hold) == nullptr) return;  // It is on its way there.

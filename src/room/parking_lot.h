@@ -3,7 +3,8 @@
 // are all made ready, and only then does any of them run.
 //
 // Invariant: a parked process runs only when all of its need go on together, in room that is granted to it.
-// So if one is lost or killed the others just end, and the next attempt need not wait for them.
+// So if one is lost the others just end, and the next attempt need not wait for them. Signals stay in their
+// queues until then, fatal ones too, unless that could make no difference.
 #pragma once
 
 #include <functional>
@@ -42,6 +43,8 @@ class ParkingLot {
   void admit(const std::vector<Pid>& tenants, const Ticket& ticket);
   // From the holder's parent, which compares the need's inputs.
   void on_answer(Pid holder, bool may_go_on);
+  // Ends its need as evicted, or by a fatal signal that the holder has had.
+  void give_up(Vproc& process);
   // These two are as in RoomKeeper.
   void on_woken(Vproc& process);
   void on_left(Vproc& process, std::optional<Status> status);
@@ -57,6 +60,10 @@ class ParkingLot {
     bool is_due_to_repeat = true;     // Its move to its parent, or its question.
   };
 
+  SignalMask fatal_signals_of(const Vproc& member) const;  // Among those that are pending.
+  bool has_handler_due(const Vproc& member) const;
+  bool is_doomed(const Vproc& holder, const Ticket& ticket) const;
+  void start_afresh(Vproc& holder, std::string_view why);
   void attend(Pid holder);
   void step(Vproc& holder, Stay& stay);
   void wait_for_room(Vproc& holder, Stay& stay, const Ticket& ticket);

@@ -28,10 +28,14 @@ struct Reach {
   // Machines that earlier attempts have failed on, the latest last. They are used if there is no other.
   std::vector<std::string> failed_on;
   std::set<std::string> avoided;  // Machines that cannot run it as its job's others do.
+  bool is_to_thing = false;       // For a move: a draining node will do. See Kernel::send_to_thing.
 
   bool includes(const Member& member) const {
     return (!machine || *machine == member.machine) && (node == no_node || node == member.node) &&
            std::ranges::includes(member.capacity.tags, tags) && !avoided.contains(member.machine);
+  }
+  bool is_admitted_by(const Member& member) const {
+    return is_to_thing ? member.takes_work : member.takes_needs();
   }
   auto operator<=>(const Reach&) const = default;
 };
@@ -90,6 +94,21 @@ struct Waiting {
   Tenure tenure = 0;
 };
 
+// The sender awaits a kept frame, should its node die. Its counts stay booked while any node has a lien on
+// its hold, whether or not a node has that hold.
+struct Lien {
+  static constexpr std::string_view name = "RoomLien";
+  HoldId hold;
+  Counts counts;  // With none, the sender lifts it.
+  Tenure tenure = 0;
+};
+
+// It came after its hold's end, and the counts had been given to others.
+struct LienRefused {
+  static constexpr std::string_view name = "RoomLienRefused";
+  HoldId hold;
+};
+
 struct Holdings {
   static constexpr std::string_view name = "RoomHoldings";
   struct Row {
@@ -99,6 +118,7 @@ struct Holdings {
     Duration age;
   };
   std::vector<Row> rows;
+  std::map<HoldId, Counts> liens;
   Tenure tenure = 0;
 };
 
@@ -140,6 +160,7 @@ struct Reserve {
   // The matcher has the hold on that node already. If its release is on the way, it must not be made anew.
   bool is_booked = false;
   std::uint64_t memory = 0;  // Unless it is 0, the job's settings give this in place of the demand's.
+  bool is_to_thing = false;  // As in Reach.
 };
 
 struct Settle {
@@ -222,6 +243,7 @@ struct Occupancy {
   std::map<NodeId, std::vector<JobId>> closures;  // The jobs whose needs keep failing on a node's machine.
   std::map<std::string, OfAccount> accounts;
   std::map<NodeId, Counts> devices;
+  std::map<std::set<std::string>, std::uint64_t> cores_queued;  // By the tags that are asked for.
 };
 
 struct AskOccupancy {

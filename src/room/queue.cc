@@ -4,6 +4,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "room/overlapping.h"
 
 namespace vproc::room {
 namespace {
@@ -59,14 +60,6 @@ std::size_t Queue::size_of(JobId job) const {
   return size;
 }
 
-std::uint32_t Queue::narrowest_of(JobId job) const {
-  std::uint32_t cores = UINT32_MAX;
-  for (auto line = lines_.lower_bound(before_all_of(job)); line != lines_.end() && line->first.job == job;
-       ++line)
-    cores = std::min(cores, line->first.need.cores);
-  return cores;
-}
-
 std::map<Pid, StandardPipes> Queue::first_on_pipes(JobId job) const {
   constexpr std::size_t most = 64;
   std::map<Pid, StandardPipes> found;
@@ -102,7 +95,11 @@ void Queue::dismiss(JobId job, const std::function<bool(const Demand&)>& is_mean
     if (!is_meant(line->first)) continue;
     for (const auto& [seniority, place] : line->second.places) meant.push_back(place);
   }
-  for (Place* place : meant) {
+  send_away(meant);
+}
+
+void Queue::send_away(const std::vector<Place*>& places) {
+  for (Place* place : places) {
     place->leave();
     place->process_->wake();
   }
@@ -122,13 +119,17 @@ void Queue::remove(Place& place) {
   --size_;
 }
 
-// A grant's demand is as it was reported, and so may avoid more machines than its line's. One that has been
-// stopped or killed is in line until its next slice, and one that is parked while it moves.
-Place* Queue::first_in_line(const Demand& granted, const Member& node) const {
+// A grant's demand is as it was reported, and so may avoid more machines than its line's.
+//
+// One that has been stopped or killed would be in line until its next slice. It leaves when it is first
+// passed over, or every grant would pass over all that a Ctrl-C has killed. One that is parked stays while it
+// moves.
+Place* Queue::first_in_line(const Demand& granted, const Member& node) {
   Demand like = granted;
   like.reach.avoided.clear();
   like.is_attempt = false;
   Place* first = nullptr;
+  std::vector<Place*> passed_over;
   for (auto line = lines_.lower_bound(like); line != lines_.end(); ++line) {
     like.reach.avoided = line->first.reach.avoided;
     like.is_attempt = line->first.is_attempt;
@@ -136,12 +137,15 @@ Place* Queue::first_in_line(const Demand& granted, const Member& node) const {
     if (line->second.is_resting || like.is_attempt != granted.is_attempt || !like.reach.includes(node))
       continue;
     const auto& places = line->second.places;
-    const auto awake = std::ranges::find_if(places, [](const auto& entry) {
-      return !entry.second->process_->must_yield() && Kernel::is_at_rest(*entry.second->process_);
+    const auto awake = std::ranges::find_if(places, [&](const auto& entry) {
+      const Vproc& process = *entry.second->process_;
+      if (process.must_yield()) passed_over.push_back(entry.second);
+      return !process.must_yield() && Kernel::is_at_rest(process);
     });
     if (awake != places.end() && (first == nullptr || awake->first < first->seniority_))
       first = awake->second;
   }
+  send_away(passed_over);
   return first;
 }
 
@@ -292,6 +296,10 @@ void Queue::report() {
       waiting.rows.push_back(
           {as_reported(line->first), static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
     on_change(job);  // First, so that the job's progress names this node before anything is granted.
+    if (!lines.empty()) {
+      const Job& waiter = lines.front()->second.places.begin()->second->process_->job();
+      if (!waiter.overlapped.empty()) liaison_.tell(Overlapping{job, waiter.overlapped});
+    }
     liaison_.tell(std::move(waiting));
   }
 }

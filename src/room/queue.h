@@ -66,7 +66,6 @@ class Queue {
   std::size_t size() const { return size_; }
   bool has_any_of(JobId job) const;
   std::size_t size_of(JobId job) const;
-  std::uint32_t narrowest_of(JobId job) const;  // In cores. UINT32_MAX if none of the job's waits here.
   // Those among the first of the job's in each line that read or write a pipe.
   std::map<Pid, StandardPipes> first_on_pipes(JobId job) const;
 
@@ -87,7 +86,8 @@ class Queue {
   };
 
   void remove(Place& place);
-  Place* first_in_line(const Demand& granted, const Member& node) const;
+  Place* first_in_line(const Demand& granted, const Member& node);
+  static void send_away(const std::vector<Place*>& places);
   void take_back(Pid process, const Demand& demand, NodeId to, const MoveError& why, Place::Range range);
   void rest_line(const Demand& demand);
   void review_ties();

@@ -5,11 +5,15 @@
 #include "base/errnos.h"
 #include "base/invariant.h"
 #include "room/evictions.h"
+#include "room/flushes.h"
+#include "room/kept_holds.h"
+#include "room/known_nodes.h"
 #include "room/matcher.h"
 #include "room/memory_limits.h"
 #include "room/preemptions.h"
 #include "room/strays.h"
 #include "room/streaks.h"
+#include "room/vigils.h"
 
 namespace vproc::room {
 namespace {
@@ -48,6 +52,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       post_(post),
       kernel_(kernel),
       on_record_(std::move(on_record)),
+      known_nodes_(std::make_unique<KnownNodes>(roster, [this](NodeId node) { return latest_of(node); })),
       liaison_(post, kernel),
       holds_(roster, timers, post, liaison_),
       queue_(roster, timers, post, kernel, liaison_, holds_),
@@ -55,6 +60,7 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       ancestors_(roster, timers, post, kernel),
       matcher_(std::make_unique<Matcher>(roster, timers, post)),
       leases_(std::make_unique<Leases>(roster, timers, post, kernel, holds_)),
+      flushes_(make_flushes(timers)),
       lot_(make_lot(timers)),
       parker_(std::make_unique<Parker>(roster, timers, post, kernel, holds_, *leases_, mover_, *lot_)),
       evictions_(std::make_unique<Evictions>(timers, post, kernel, holds_, *leases_, *parker_, *lot_)),
@@ -62,6 +68,8 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
       strays_(std::make_unique<Strays>(timers, kernel, holds_)),
       streaks_(std::make_unique<Streaks>(roster, kernel, liaison_)),
       memory_limits_(std::make_unique<MemoryLimits>(timers, kernel)),
+      kept_holds_(std::make_unique<KeptHolds>(roster, timers, post, kernel, liaison_, holds_)),
+      vigils_(std::make_unique<Vigils>(roster, timers, post, kernel, holds_)),
       wake_timer_(timers, [this] { wake_sleepers(); }),
       survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
   kernel.hooks().room = this;
@@ -75,6 +83,8 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
   queue_.on_sent = [this](Vproc& process, Incarnation host) {
     if (hooks_.sent) hooks_.sent(process, host);
   };
+  vigils_->on_sent = queue_.on_sent;
+  kept_holds_->survey = std::bind_front(&Room::survey, this);
   queue_.are_programs_held_up = [this](JobId job) {
     return hooks_.are_programs_held_up && hooks_.are_programs_held_up(job);
   };
@@ -87,7 +97,6 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
     if (hooks_.changed) hooks_.changed(job);
   };
   post.on<Grant>([this](Incarnation from, const Grant& grant) {
-    if (hooks_.granted) hooks_.granted(grant.demand.job, from);
     if (grant.is_move) leases_->on_moving(grant.hold);
     if (grant.is_move) return mover_.on(from, grant);
     queue_.on(from, grant);
@@ -104,15 +113,24 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
   roster.on_change([this](const ViewChange& change) {
     wake_followers();
     if (!surveys_.empty()) ask_matcher();
-    // A node may have come back with less than it had.
-    if (change.joined.any())
-      queue_.dismiss([this](const Demand& demand) { return !could_meet(as_limited(demand)); });
+    review_queue(change);
     if (change.died.none()) return;
     for (const auto& [id, hold] : holds_.all()) end_if_beheaded(hold);
   });
 }
 
 Room::~Room() = default;
+
+std::unique_ptr<Flushes> Room::make_flushes(Timers& timers) {
+  const auto flush = [this](JobId job, std::function<void()> done) {
+    return hooks_.flush && hooks_.flush(job, std::move(done));
+  };
+  const auto vacate = [this](Vproc& holder, Status status) {
+    on_left(holder, status);
+    Kernel::set_tenancy(holder, std::nullopt);
+  };
+  return std::make_unique<Flushes>(timers, kernel_, Flushes::Hooks{flush, vacate});
+}
 
 std::unique_ptr<ParkingLot> Room::make_lot(Timers& timers) {
   ParkingLot::Hooks hooks{
@@ -125,8 +143,8 @@ std::unique_ptr<ParkingLot> Room::make_lot(Timers& timers) {
 
 std::size_t Room::size() const {
   return holds_.all().size() + queue_.size() + mover_.size() + matcher_->size() + leases_->size() +
-         evictions_->size() + strays_->size() + ways_back_.size() + parker_->size() + lot_->size() +
-         preemptions_->size();
+         flushes_->size() + evictions_->size() + strays_->size() + ways_back_.size() + parker_->size() +
+         lot_->size() + preemptions_->size() + kept_holds_->size() + vigils_->size();
 }
 
 Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
@@ -171,14 +189,19 @@ const Member* Room::latest_of(NodeId node) const {
   return roster_.is_up(node) ? roster_.find(node) : on_record_(node);
 }
 
-bool Room::could_meet(const Demand& demand) {
-  for (std::uint16_t tried = 0; tried < max_node; ++tried) {
-    const NodeId node{last_suitable_};
-    const Member* member = latest_of(node);
-    if (member != nullptr && member->is_meant_to_work() && demand.suits(*member)) return true;
-    last_suitable_ = last_suitable_ % max_node + 1;
-  }
-  return false;
+bool Room::could_meet(const Demand& demand) { return known_nodes_->could_meet(demand); }
+
+// A need that no node could meet any more fails if a node has come back with less than it had, but not if
+// that is the operator's doing, or a transient node has left.
+void Room::review_queue(const ViewChange& change) {
+  if (queue_.size() == 0) known_nodes_->end_exceptions();
+  const bool were_edited = known_nodes_->were_edited();
+  if (!were_edited && change.joined.none()) return;
+  queue_.dismiss([&](const Demand& asked) {
+    const Demand demand = as_limited(asked);
+    if (were_edited && !could_meet(demand)) known_nodes_->except(demand.need);
+    return !known_nodes_->could_meet(demand, /*has_waited=*/true);
+  });
 }
 
 Demand Room::as_limited(Demand demand) const {
@@ -193,9 +216,9 @@ bool Room::lacks_only_memory(Demand demand) {
 }
 
 // Counts are checked only at first, so that an operator may lower one for a while without failing what waits.
-std::string Room::obstacle(const Demand& demand, bool with_counts) {
+std::string Room::obstacle(const Demand& demand, bool is_first) {
   const Need& need = demand.need;
-  if (with_counts && !need.counts.empty()) {
+  if (is_first && !need.counts.empty()) {
     const Counts totals = counts_in(roster_.view());
     for (const auto& [name, count] : need.counts) {
       const auto total = totals.find(name);
@@ -206,7 +229,7 @@ std::string Room::obstacle(const Demand& demand, bool with_counts) {
         return fmt::format("it asks for {}={}, and the farm has {}", name, count, total->second);
     }
   }
-  if (could_meet(demand)) return {};
+  if (known_nodes_->could_meet(demand, /*has_waited=*/!is_first)) return {};
   const std::string wanted = Need{need.cores, need.memory, {}, need.tags, need.devices}.describe();
   if (!demand.reach.machine) return fmt::format("no node has {}; see 'vp nodes'", wanted);
   if (demand.reach.node != no_node)
@@ -219,6 +242,7 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   if (hold == nullptr) return {};
   tenancy.is_on_its_way = false;
   tenancy.pipes = request.pipes;
+  for (const auto& [name, count] : request.need.counts) tenancy.counted.ensure().insert(name);
   tenancy.attempt = request.record();
   tenancy.command = tenancy.attempt->command;
   tenancy.attempt->need.memory = hold->amount.memory;
@@ -250,6 +274,7 @@ Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Request& request
   const Need need = device_kinds_.resolve(request.need);
   if (request.terms.eviction)
     return {State::failed, "only the need around it can be evicted; give that --evict"};
+  if (request.terms.keeping) return {State::failed, "only the need around it can be kept; give that --keep"};
   const Hold* hold = holds_.find(tenancy.hold);
   if (hold == nullptr) return {State::failed, "the need around it has lost its room"};
   const Capacity& here = roster_.find(roster_.here())->capacity;
@@ -296,7 +321,8 @@ std::optional<Room::Answer> Room::share_if_none_is_free(Vproc& stray, const Requ
   const Hold* hold = holds_.find(tenancy.hold);
   const Need need = device_kinds_.resolve(request.need);
   if (hold == nullptr || hold->tenants.size() == 1 || need.counts.empty() || request.terms.eviction ||
-      !covers(hold->demand.need.counts, need.counts) || !suits_this_node(request.need))
+      request.terms.keeping || !covers(hold->demand.need.counts, need.counts) ||
+      !suits_this_node(request.need))
     return std::nullopt;
   if (timers_.now() < booked_until_) {
     Counts free = totals_in(roster_.view());
@@ -473,8 +499,7 @@ Status Room::on_dying(Vproc& tenant, Status status) {
 }
 
 bool Room::awaits_remains(Vproc& tenant, Status status, std::function<void()> then) {
-  return leases_->awaits_remains(tenant, status, then) ||
-         evictions_->awaits_stamps(tenant, status, std::move(then));
+  return leases_->awaits_remains(tenant, status, then) || flushes_->awaits(tenant, status, std::move(then));
 }
 
 void Room::announce_leaving(Vproc& tenant, std::optional<Status> status) {
@@ -513,6 +538,7 @@ void Room::on_left(Vproc& tenant, std::optional<Status> status) {
   if (has_command_ended && !Kernel::is_interrupted(tenant)) streaks_->on_ended(tenant.job().id, *status);
   holds_.leave(id, tenant.pid());
   leases_->on_left(id);
+  flushes_->on_left(tenant.pid());
   if (has_command_ended) strays_->on_command_ended(id, tenant.sid());
   if (const Hold* hold = holds_.find(id); hold != nullptr && died_with_parent && hold->demand.is_attempt)
     end_group(*hold, group_led_by(tenant.pid()));
@@ -545,13 +571,17 @@ void Room::end_if_attempt(const Hold& hold) {
   for (const Pid tenant : hold.tenants) kernel_.find(tenant)->exit(Status::node_failure());
 }
 
-void Room::move(Vproc& tenant, NodeId to, bool force, Mover::Done done) {
+void Room::move(Vproc& tenant, NodeId to, bool force, Mover::Done done, bool is_to_thing) {
+  if (Kernel::tenancy_of(tenant) == nullptr)
+    return kernel_.migrate(tenant.job().uid, Pid{kernel_.pproc_of(tenant).attempt()}, to, std::move(done),
+                           force);
   const Pid named = to == no_node ? Pid{} : tenant.pid();
-  mover_.move(Kernel::tenancy_of(tenant)->hold, to, force, std::move(done), named);
+  mover_.move(Kernel::tenancy_of(tenant)->hold, to, force, std::move(done), named, is_to_thing);
 }
 
 void Room::move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) {
-  mover_.move_within(Kernel::tenancy_of(tenant)->hold, {.machine = machine}, tenant.pid(), std::move(done));
+  mover_.move_within(Kernel::tenancy_of(tenant)->hold, {.machine = machine, .is_to_thing = true},
+                     tenant.pid(), std::move(done));
 }
 
 void Room::move_off_machines(Vproc& tenant, std::set<std::string> machines, Mover::Done done) {
@@ -559,12 +589,21 @@ void Room::move_off_machines(Vproc& tenant, std::set<std::string> machines, Move
                      std::move(done));
 }
 
-void Room::requeue(Vproc& process, Mover::Done done) { evictions_->requeue(process, std::move(done)); }
+void Room::tell_of_input(Vproc& tenant, const Lease& lease) { evictions_->tell_of_input(tenant, lease); }
+
+void Room::requeue(Vproc& process, const Box<NeedOrder>& order, Mover::Done done) {
+  if (order || kernel_.pproc_of(process).is_held())
+    return evictions_->carry_out(process, order.or_blank(), std::move(done));
+  evictions_->requeue(process, std::move(done));
+}
 
 void Room::move_away(Vproc& tenant, std::function<void(MoveResult)> done) {
-  move(tenant, no_node, false, [done = std::move(done)](const std::optional<MoveResult>& result) {
-    done(result.value_or(tl::unexpected(MoveError{Error::unavailable, "its need is moving already"})));
-  });
+  move(
+      tenant, no_node, false,
+      [done = std::move(done)](const std::optional<MoveResult>& result) {
+        done(result.value_or(tl::unexpected(MoveError{Error::unavailable, "its need is moving already"})));
+      },
+      /*is_to_thing=*/false);
 }
 
 void Room::survey(std::function<void(Result<Occupancy>)> done) {

@@ -12,6 +12,9 @@
 namespace vproc::room {
 
 class Evictions;
+class Flushes;
+class KeptHolds;
+class KnownNodes;
 class Leases;
 class Matcher;
 class MemoryLimits;
@@ -20,6 +23,7 @@ class ParkingLot;
 class Preemptions;
 class Strays;
 class Streaks;
+class Vigils;
 
 // For the layers that watch and limit needs. All are optional, and must change nothing in the core.
 struct RoomHooks {
@@ -32,9 +36,8 @@ struct RoomHooks {
   // An attempt has ended with no room: no node could meet it, or it had been put back, and did not begin
   // again.
   std::function<void(Vproc& process, const Attempt& attempt)> unmet;
+  std::function<void(Vproc& process, const Attempt& entry)> enrolled;  // Or has reused its receipt.
   std::function<void(Vproc& tenant)> tenant_ended;  // For each of a need's processes, and before `ended`.
-  // Another node, or this one, has room for a need that is waiting or running here.
-  std::function<void(JobId job, Incarnation host)> granted;
   std::function<void(Vproc& process, Incarnation host)>
       sent;                                // It is about to leave the queue for that node.
   std::function<void(JobId job)> changed;  // What the job has in this node's queue, or holds here.
@@ -42,7 +45,10 @@ struct RoomHooks {
   std::function<void(Vproc& tenant, HoldId id, const Hold& hold)> entered;
   // All that is left of a need has just become work that asks for nothing. See Strays.
   std::function<void(HoldId id, JobId job)> vacated;
-  std::function<void(HoldId id)> released;              // The need holds nothing on this node any more.
+  std::function<void(HoldId id)> released;  // The need holds nothing on this node any more.
+  // A need's programs have at least that much memory together. Pages that they share count once.
+  std::function<void(HoldId id, std::uint64_t bytes)> measured;
+  std::function<bool(JobId job, std::function<void()> done)> flush;  // See Flushes.
   std::function<bool(JobId job)> are_programs_held_up;  // The job waits for its permit to run some here.
 };
 
@@ -110,7 +116,7 @@ class Room final : private RoomKeeper {
   bool suits_this_node(const Need& need) const {
     return device_kinds_.resolve(need).suits(roster_.find(roster_.here())->capacity);
   }
-  bool could_meet(const Demand& demand);      // Whether any node could that has ever joined, counts aside.
+  bool could_meet(const Demand& demand);      // See KnownNodes.
   std::string machine_of(NodeId node) const;  // Empty if it is down.
   // The most memory that any node has which could meet the need otherwise.
   std::uint64_t most_memory_for(Need need) const;
@@ -129,6 +135,8 @@ class Room final : private RoomKeeper {
   Liaison& liaison() { return liaison_; }
   Leases& leases() { return *leases_; }
   Evictions& evictions() { return *evictions_; }
+  KeptHolds& kept_holds() { return *kept_holds_; }
+  Vigils& vigils() { return *vigils_; }
   Matcher& matcher() { return *matcher_; }
   MemoryLimits& memory_limits() { return *memory_limits_; }
   // Of all its tables. It reaches 0 soon after the last need has ended.
@@ -148,10 +156,12 @@ class Room final : private RoomKeeper {
   void on_parked_woken(Vproc& process) override;
   void on_parked_left(Vproc& process, std::optional<Status> status) override;
   void on_child_lost(Vproc& tenant) override;
-  void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
+  void tell_of_input(Vproc& tenant, const Lease& lease) override;
+  void move(Vproc& tenant, NodeId to, bool force, Mover::Done done, bool is_to_thing) override;
   void move_to_machine(Vproc& tenant, const std::string& machine, Mover::Done done) override;
-  void requeue(Vproc& process, Mover::Done done) override;
+  void requeue(Vproc& process, const Box<NeedOrder>& order, Mover::Done done) override;
 
+  std::unique_ptr<Flushes> make_flushes(Timers& timers);
   std::unique_ptr<ParkingLot> make_lot(Timers& timers);
   void announce_leaving(Vproc& tenant, std::optional<Status> status);
   void leave_hold(Vproc& process);
@@ -169,7 +179,8 @@ class Room final : private RoomKeeper {
   const Member* latest_of(NodeId node) const;
   Demand as_limited(Demand demand) const;
   bool lacks_only_memory(Demand demand);
-  std::string obstacle(const Demand& demand, bool with_counts);
+  std::string obstacle(const Demand& demand, bool is_first);
+  void review_queue(const ViewChange& change);
   void ask_matcher();
   void answer_surveys(const Result<Occupancy>& occupancy);
 
@@ -178,6 +189,7 @@ class Room final : private RoomKeeper {
   Post& post_;
   Kernel& kernel_;
   OnRecord on_record_;
+  std::unique_ptr<KnownNodes> known_nodes_;
   DeviceKinds device_kinds_{roster_, [this](NodeId node) { return latest_of(node); }};
   RoomHooks hooks_;
   Liaison liaison_;
@@ -187,6 +199,7 @@ class Room final : private RoomKeeper {
   Ancestors ancestors_;
   std::unique_ptr<Matcher> matcher_;
   std::unique_ptr<Leases> leases_;
+  std::unique_ptr<Flushes> flushes_;
   std::unique_ptr<ParkingLot> lot_;
   std::unique_ptr<Parker> parker_;
   std::unique_ptr<Evictions> evictions_;
@@ -194,7 +207,8 @@ class Room final : private RoomKeeper {
   std::unique_ptr<Strays> strays_;
   std::unique_ptr<Streaks> streaks_;
   std::unique_ptr<MemoryLimits> memory_limits_;
-  std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
+  std::unique_ptr<KeptHolds> kept_holds_;
+  std::unique_ptr<Vigils> vigils_;
   std::deque<Pid> sleepers_;         // See `wake_soon`.
   std::map<Pid, NodeId> kept_from_;  // Waiting processes, and their parents' draining nodes.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;

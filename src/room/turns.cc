@@ -6,6 +6,8 @@
 
 #include "room/memory_limits.h"
 
+#include "link/fleet_settings.h"
+
 namespace vproc::room {
 namespace {
 
@@ -125,6 +127,8 @@ Turns::Parties Turns::parties_of(const Demand& demand, Priority priority) {
   return {account, account.users[demand.user]};
 }
 
+void Turns::on(const Overlapping& news) { change({.job = news.job}).overlaps = news.earlier; }
+
 bool Turns::on(NodeId from, const Waiting& waiting) {
   if (const auto job = jobs_.find(waiting.job); job != jobs_.end()) {
     changed_jobs_.insert(waiting.job);
@@ -200,7 +204,9 @@ std::optional<Priority> Turns::priority_of(JobId job) const {
 bool Turns::is_at_limit(JobId job) const {
   const auto found = jobs_.find(job);
   const auto is_held_back = [](const auto& entry) { return entry.second.is_held_back; };
-  return found != jobs_.end() && std::ranges::any_of(found->second.backlogs, is_held_back);
+  if (found == jobs_.end()) return false;
+  const std::optional<JobId> later = found->second.overlapped_by;
+  return std::ranges::any_of(found->second.backlogs, is_held_back) || (later && is_at_limit(*later));
 }
 
 std::vector<JobId> Turns::jobs() const {
@@ -210,12 +216,34 @@ std::vector<JobId> Turns::jobs() const {
   return all;
 }
 
+const Backlog* Turns::longest_backlog_of(JobId job) const {
+  const auto found = jobs_.find(job);
+  if (found == jobs_.end()) return nullptr;
+  const Backlog* longest = nullptr;
+  std::uint64_t most = 0;
+  for (const auto& [demand, backlog] : found->second.backlogs) {
+    std::uint64_t waiting = 0;
+    for (const auto& [node, source] : backlog.sources)
+      waiting += source.count - std::min(source.count, source.offered);
+    if (waiting <= most) continue;
+    most = waiting;
+    longest = &backlog;
+  }
+  return longest;
+}
+
 void Turns::count_waiting(Occupancy& occupancy) const {
   for (const auto& [id, job] : jobs_) {
     if (job.backlogs.empty()) continue;
     const std::string account(account_name(job.backlogs.begin()->first.account));
     ++occupancy.accounts[account].jobs_waiting;
+    for (const auto& [demand, backlog] : job.backlogs) {
+      std::uint64_t& cores = occupancy.cores_queued[demand.need.tags];
+      for (const auto& [node, source] : backlog.sources)
+        cores += std::uint64_t{demand.need.cores} * (source.count - std::min(source.count, source.offered));
+    }
   }
+  for (const std::string& tag : expected_tags_in(roster_.view())) occupancy.cores_queued.try_emplace({tag});
 }
 
 void Turns::offer(Backlog& backlog) {
@@ -237,6 +265,12 @@ Priority Turns::add_need(const Demand& demand) {
   JobBook& job = change(demand);
   job.cores += demand.need.cores;
   return job.priority();
+}
+
+void Turns::remove_need(const Demand& demand) {
+  JobBook& job = change(demand);
+  job.cores -= demand.need.cores;
+  if (job.overlapped_by && jobs_.contains(*job.overlapped_by)) changed_jobs_.insert(*job.overlapped_by);
 }
 
 void Turns::add_held(const Demand& demand, Priority granted_at, Amount amount) {
@@ -361,14 +395,21 @@ double Turns::standing_for(const Party& party, const std::string& count) const {
 }
 
 // Once a need has to wait for the job's others to end, its later ones wait too, or they would starve it.
-void Turns::apply_limit(JobBook& job, std::uint64_t limit) const {
+void Turns::apply_limit(JobBook& job, std::uint64_t limit) {
   std::vector<Backlog*> in_order;
   for (auto& [demand, backlog] : job.backlogs) {
     if (backlog.available != 0) in_order.push_back(&backlog);
   }
   std::ranges::stable_sort(in_order, {},
                            [](const Backlog* one) { return std::pair(one->demand->niceness, one->first); });
-  std::uint64_t left = are_holds_known_ ? limit - std::min(limit, job.cores) : 0;
+  std::uint64_t held = job.cores;
+  for (const JobId earlier : job.overlaps) {
+    const auto found = jobs_.find(earlier);
+    if (found == jobs_.end()) continue;
+    held += found->second.cores;
+    found->second.overlapped_by = job.backlogs.begin()->first.job;
+  }
+  std::uint64_t left = are_holds_known_ ? limit - std::min(limit, held) : 0;
   for (Backlog* backlog : in_order) {
     const std::uint32_t cores = std::max(backlog->demand->need.cores, 1U);
     backlog->available =

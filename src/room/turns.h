@@ -11,6 +11,7 @@
 #include <functional>
 
 #include "room/lineup.h"
+#include "room/overlapping.h"
 #include "room/shares.h"
 
 namespace vproc::room {
@@ -57,6 +58,7 @@ class Turns {
   std::vector<JobId> drop_sources(const NodeSet& dead);
   // Whether the message offers work that the matcher had none of.
   bool on(NodeId from, const Waiting& waiting);
+  void on(const Overlapping& news);
   void offer(Backlog& backlog);
   void end_offer(const Demand& asked, NodeId source);
   // Drops the backlogs that nothing waits in. `dropping` is called for each first.
@@ -67,13 +69,14 @@ class Turns {
   // Until every hold is known, a job with a limit gets nothing. Whether that has changed.
   bool set_holds_known(bool are_known);
   std::optional<Priority> priority_of(JobId job) const;
-  bool is_at_limit(JobId job) const;
+  bool is_at_limit(JobId job) const;  // It, or an attempt that overlaps it.
   std::vector<JobId> jobs() const;
+  const Backlog* longest_backlog_of(JobId job) const;  // Null if nothing of it waits.
 
   // A need counts toward its job's limit once, though it holds room on two nodes while it moves. That room
   // counts at the priority at which it was granted, which this gives, so that no change of priority hides it.
   Priority add_need(const Demand& demand);
-  void remove_need(const Demand& demand) { change(demand).cores -= demand.need.cores; }
+  void remove_need(const Demand& demand);
   void add_held(const Demand& demand, Priority granted_at, Amount amount);
   void remove_held(const Demand& demand, Priority granted_at, Amount amount);
   void add_kept(const Backlog& backlog, Amount amount);
@@ -110,6 +113,8 @@ class Turns {
     Amount held;              // As in Use.
     std::uint64_t cores = 0;  // See `add_need`.
     std::map<Demand, Backlog> backlogs;
+    std::optional<JobId> overlapped_by;  // A later attempt, whose limit its needs count toward.
+    std::vector<JobId> overlaps;
 
     Priority priority() const { return settings ? settings->priority.value : Priority(); }
   };
@@ -130,7 +135,7 @@ class Turns {
   void pass_time_among(const std::vector<Party*>& rivals, double due, Duration span) const;
   void update_leads(const std::vector<std::pair<Use*, double>>& rivals, double due, Duration span) const;
   void line_up(JobBook& job);
-  void apply_limit(JobBook& job, std::uint64_t limit) const;
+  void apply_limit(JobBook& job, std::uint64_t limit);
   void rank(Priority priority, const Tier& tier);
   void follow_suspects();
   JobBook& change(const Demand& demand);

@@ -1,5 +1,6 @@
 #include "shell/host.h"
 
+#include "shell/each.h"
 #include "shell/run/start.h"
 #include "shell/shell.h"
 #include "shell/sleeper.h"
@@ -13,7 +14,10 @@ ShellHost::ShellHost(Timers& timers, Streams& streams, room::Room& room, Launche
 
 ShellHost::~ShellHost() = default;
 
-std::unique_ptr<Pproc> ShellHost::start(Program program) { return start_briefed(std::move(program), {}); }
+std::unique_ptr<Pproc> ShellHost::start(Program program) {
+  Briefing briefing{.for_interpreter = std::move(program.script)};
+  return start_briefed(std::move(program), std::move(briefing));
+}
 
 std::unique_ptr<Pproc> ShellHost::start_briefed(Program program, Briefing briefing) {
   shell::State state = shell::initial_state(std::move(program), *services_);
@@ -32,6 +36,8 @@ std::unique_ptr<Pproc> ShellHost::restore(Reader& image, NodeId /*from*/) {
   }
   if (auto* need = std::get_if<shell::NeedState>(&*state))
     return shell::make_waiter(*services_, std::move(*need));
+  if (auto* each = std::get_if<shell::EachState>(&*state))
+    return std::make_unique<shell::Each>(*services_, std::move(*each));
   return std::make_unique<shell::Shell>(*services_, std::get<shell::State>(std::move(*state)));
 }
 

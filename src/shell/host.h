@@ -16,6 +16,9 @@ namespace vproc {
 namespace shell {
 struct Services;
 }
+namespace frames {
+class Survivors;
+}
 namespace likeness {
 class Likeness;
 }
@@ -41,8 +44,11 @@ struct ShellOptions {
   Duration (*processor_time)() = nullptr;  // Of the thread that runs the shells. Without it they use none.
   // On this node and at once, by its user's limits. Without it, any job can.
   std::function<bool(const Job&)> can_run_programs;
+  KeptLauncher* keepers = nullptr;  // Without it, `need --keep` runs its command as any other need does.
   likeness::Likeness* likeness = nullptr;  // Without it, all machines are taken to be alike.
   std::function<std::optional<OrErrno<std::string>>(Vproc&)> local_tmp;  // NeedFolders::provide
+  std::function<std::optional<bool>(Vproc&)> may_begin;                  // Prerequisites::poll
+  frames::Survivors* survivors = nullptr;  // Without it, no job may overlap its attempts.
   // For tests: before every step, each process is replaced by a copy restored from its image.
   // That shows any state that a move would lose. It is off because it only adds work; neither that cost nor a
   // gain was measured. Turn it on, in `vsh` by VSH_RESTORE_EVERY_STEP=1, to test a change to the shell's

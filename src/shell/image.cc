@@ -8,9 +8,9 @@ namespace vproc::shell {
 namespace {
 
 // Raise it whenever State changes, or the compiler gives different code for the same text.
-constexpr std::uint32_t image_version = 4;
+constexpr std::uint32_t image_version = 5;
 
-enum class ImageKind : std::uint8_t { shell, sleep, need };
+enum class ImageKind : std::uint8_t { shell, sleep, need, each };
 
 std::uint32_t checksum(std::string_view bytes) {
   return static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
@@ -125,6 +125,12 @@ struct Loader {
            std::ranges::none_of(open.marks, [](auto mark) { return mark.mode > WordMode::fields; });
   }
   static bool is_sound(const NeedState& need) { return !need.shell.arguments.list().empty(); }
+  static bool is_sound(const EachState& each) {
+    const Batch& batch = each.batch;
+    return !each.shell.arguments.list().empty() && batch.shot.options.labels &&
+           batch.children.size() <= batch.shot.chunks.size() && (batch.inherited || batch.children.empty()) &&
+           (!batch.passing || batch.passing->left <= batch.children.size());
+  }
   static bool is_sound(const State& state) {
     return state.functions != nullptr && state.settings != nullptr && state.due_signal <= max_signal;
   }
@@ -151,6 +157,10 @@ void save_image(Writer& image, const State& state, Services& services) {
 
 void save_image(Writer& image, const State& state, const Wish& wish, Services& services) {
   save(image, ImageKind::need, services, state, wish);
+}
+
+void save_image(Writer& image, const State& state, const Batch& batch, Services& services) {
+  save(image, ImageKind::each, services, state, batch);
 }
 
 void save_image(Writer& image, const SleepState& state, Services& services) {

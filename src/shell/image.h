@@ -4,8 +4,12 @@
 #include <variant>
 
 #include "base/box.h"
-#include "shell/deed.h"
-#include "shell/rewind.h"
+#include "frames/attempts.h"
+#include "frames/deed.h"
+#include "frames/own_input.h"
+#include "frames/result_watch.h"
+#include "frames/rewind.h"
+#include "frames/shot.h"
 #include "shell/services.h"
 #include "shell/state/state.h"
 
@@ -24,6 +28,11 @@ struct UnlikeMachine {
   std::string name, why;
 };
 
+struct ParkedStamps {
+  std::string inputs;
+  std::vector<std::string> outputs;
+};
+
 // What a `need` has asked for, and how far it has got.
 struct Wish {
   room::Need need;
@@ -32,41 +41,37 @@ struct Wish {
   Box<room::NeedLabels> labels;
   std::uint32_t number = 1;            // Among its parent's attempts.
   std::chrono::milliseconds queued{};  // Since 1970.
-  Box<Deed> deed;                      // If it has outputs.
+  Box<frames::Deed> deed;              // If it has outputs.
   room::Seniority seniority;           // Of the process that ran `need`.
   bool is_attempt = false;             // That process is its parent, and may retry it.
+  bool has_own_input = false;          // Its parent has opened its stdin anew.
   NodeId followed = no_node;           // Where its parent was when it last looked.
   bool has_asked = false;
-  Box<Attempt> record;      // If it has had room where its command could not be started, and was put back.
-  bool may_resume = false;  // An earlier attempt was cut short, and may have left a checkpoint.
-  // A sick machine must not cost a checkpoint, and a bad checkpoint must not cost every retry. So one
-  // outlasts a single failure that leaves the outputs untouched, if a retry would still be left to begin
-  // afresh.
-  bool spares_checkpoint = false, follows_sparing_failure = false;
+  bool awaits_survivor = false;  // Of an earlier attempt of its job.
+  Box<Attempt> record;  // If it has had room where its command could not be started, and was put back.
+  // These two are for a need with no outputs, whose checkpoint may be anywhere.
+  bool may_resume = false;        // An earlier attempt was cut short.
   Box<std::string> first_inputs;  // Their stamps from before the first attempt, empty if they had none.
   Dependence dependence = Dependence::none;
   std::vector<UnlikeMachine> passed_over;
-  Box<std::string> misuse;  // What is wrong with its command line. It only says so, and counts as failed.
+  Box<std::string> misuse;      // What is wrong with its command line. It only says so, and counts as failed.
+  Pid origin;                   // As in NeedFacts, once it has been enrolled.
+  Box<std::string> skipped_as;  // NeedOrder::names, once it is to be skipped.
+  bool has_sought_mark = false;  // Of a skip in an earlier attempt of its job.
+  bool has_sought_note = false;  // Of a kept frame, likewise.
 
   // The rest is for `--retry`.
-  std::optional<std::uint32_t> retries;
-  std::uint32_t attempts = 0;
-  std::uint32_t attempt = 0;  // The PID of the one under way.
-  std::uint32_t retries_used = 0;
-  Status last_status;
-  NodeId last_node = no_node;
-  bool is_to_repeat = true;            // By how the last attempt ended.
+  std::optional<frames::Attempts> attempts;
   std::vector<std::string> failed_on;  // As in room::Reach. An attempt has it too.
   std::map<int, Disposition> ignored;  // As `need` began. Each attempt begins so, though `need` catches them.
   SignalMask blocked = 0;              // Likewise.
-  std::vector<StreamMark> marks;       // Of the attempt that is under way, or about to be.
-  bool must_rewind = false;
-  Box<std::string> parked_inputs;  // Their stamps from when the attempt was last to be parked.
-  bool is_writing =
-      false;  // The attempt has told what it found of its outputs, and is not known to be parked.
-  bool is_told_to_end = false;
+  std::vector<frames::StreamMark> marks;  // Of the attempt that is under way, or about to be.
+  frames::InputMark input;
+  frames::ResultWatch::Mark result;
+  Box<ParkedStamps> parked;                   // From when the attempt was last parked.
   std::uint8_t told_to_stop_by = 0;           // A signal that it is passing on.
   std::optional<vproc::Scope> stopped_heirs;  // To whom it has passed a SIGSTOP, and no SIGCONT since.
+  bool has_note = false;                      // Its last attempt may have left one: see frames/kept_notes.h.
   bool is_signalling = false;                 // A kill awaits its result.
 };
 
@@ -75,9 +80,55 @@ struct NeedState {
   Wish wish;
 };
 
-using Image = std::variant<State, SleepState, NeedState>;
+// What a `need --each` is to queue, and how far it has got.
+struct Batch {
+  struct Child {
+    std::uint32_t pid = 0;  // 0 once it has ended.
+    bool has_succeeded = false;
+  };
+  // Of a need with no attempts of its own, once it has been requeued.
+  struct Requeued {
+    Pid origin;
+    std::uint32_t runs = 0;
+  };
+  struct Signals {
+    std::map<int, Disposition> ignored;
+    SignalMask blocked = 0;
+  };
+  struct Passing {
+    std::uint8_t signal = 0;
+    std::uint32_t left = 0;  // So many of the eldest children have yet to be sent it.
+    bool is_calling = false;
+  };
+
+  frames::Shot shot;
+  bool is_own = false;             // The command is a function or a builtin.
+  bool is_checked = false;         // No two needs have the same -o.
+  std::uint32_t folders_made = 0;  // Of the next need's.
+  std::vector<Child> children;     // In the order of the shot's chunks.
+  bool is_cut_short = false;       // It queues no more,
+  std::string trouble;             // for this reason, or else because of a signal.
+  NodeId followed = no_node;       // As in Wish.
+
+  std::map<std::uint32_t, Requeued> requeued;  // By place in `children`.
+  std::vector<std::uint32_t> due_again;        // Such places.
+
+  std::optional<Signals> inherited;  // Each child begins with these, though `need` catches every signal.
+  std::optional<Passing> passing;
+  std::uint8_t told_to_stop_by = 0;
+  std::uint8_t shared_end = 0;        // A signal that has told its group or its job to end.
+  bool has_stopped_children = false;  // It has passed on a SIGSTOP, and no SIGCONT since.
+};
+
+struct EachState {
+  State shell;  // Its arguments are the command, with placeholders.
+  Batch batch;
+};
+
+using Image = std::variant<State, SleepState, NeedState, EachState>;
 
 void save_image(Writer& image, const State& state, const Wish& wish, Services& services);
+void save_image(Writer& image, const State& state, const Batch& batch, Services& services);
 void save_image(Writer& image, const State& state, Services& services);
 void save_image(Writer& image, const SleepState& state, Services& services);
 // Empty, and `image` rejected, if it is damaged or of another version.

@@ -1,4 +1,5 @@
-// `need --retry`, which stays beside its parent and runs each attempt as a child that is a Waiter.
+// `need --retry`, which stays beside its parent and runs each attempt as a child that is a Waiter. It
+// drives frames::Attempts, and passes on signals.
 #pragma once
 
 #include <optional>
@@ -13,10 +14,14 @@ class Retrier final : public Waiter {
  public:
   using Waiter::Waiter;
 
-  std::string command() const override { return "need --retry " + command_words(); }
-  std::optional<std::string> waits_for() const override { return std::nullopt; }
-  std::uint32_t attempt() const override { return wish_.attempt; }
+  // With the words of its command, `pkill -f` would reach that twice.
+  std::string command() const override { return "need --retry"; }
+  std::optional<std::string> waits_for() const override;
+  std::uint32_t attempt() const override { return attempts().running().pid; }
+  bool is_held() const override { return attempts().is<frames::Held>(); }
+  bool take_order(const NeedOrder& order) override;
   void run() override;
+  bool finish() override;
   bool is_passing_on_signals() const override;
   bool take_refusal(std::uint32_t sender, int signal) override;
   void on_woken_while_stopped() override;
@@ -29,16 +34,27 @@ class Retrier final : public Waiter {
     bool operator==(const Sent&) const = default;
   };
 
+  const frames::Attempts& attempts() const { return *wish_.attempts; }
+  void raise(const frames::Event& event);
   bool has_first_stamps();
   bool has_looked_for_edits();
-  bool collect_attempt();
-  void on_attempt_ended(const Waited& attempt);
+  void collect_attempt();
+  std::optional<std::string> awaited_machine() const;  // As `waits_for` gives it.
+  bool may_have_missed_frame() const;
+  void await_frame();
+  bool has_removed_note();
+  bool has_opened_log();
+  static void hand_over_frame(Wish& attempt);
+  void avoid(NodeId node);
   void ask_for_more_memory(std::uint64_t outgrown);
-  bool has_seen_what_is_left(NodeId witness);
-  bool has_noted_last_remains();
+  void conclude();
   bool answer_evictor();
   bool answer_if_may_go_on();
-  bool prepare_streams();
+  bool holds_socket();
+  void rewind();
+  void hold();
+  void clear();
+  void give_dispositions_to(Vproc& process) const;
   void start_attempt();
   void pass_on_signals();
   void pass_on(const SignalInfo& signal);
@@ -46,13 +62,21 @@ class Retrier final : public Waiter {
   bool is_sending();
   std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);
 
-  Rewind rewind_;
+  frames::Rewind rewind_;
+  frames::OwnInput own_input_;
+  frames::ResultWatch result_;
   std::optional<room::Evictions::Purpose> answering_;  // What `checks_` are for, while there is an attempt.
-  bool are_parked_inputs_same_ = false;                // For that question.
-  std::uint32_t looked_after_ = 0;  // So many attempts had ended when the inputs were last compared.
-  std::optional<Instant> ends_by_;  // Even if what its last attempt has left is not noted by then.
-  std::optional<Sent> awaited_;     // What the kill under way passes on, if its sender waits for it.
-  std::vector<Sent> refused_;       // The attempt's queue was full, and their senders have yet to be told.
+  struct Log {
+    Io opening;
+    std::optional<Stream> stream;
+  };
+  std::unique_ptr<Log> log_;    // While a kept frame's attempt lasts.
+  bool has_been_here_ = false;  // Since its last attempt began, or it has since looked for its frame.
+  bool has_told_of_loss_ = false;
+  bool are_parked_inputs_same_ = false;  // For that question.
+  std::uint32_t looked_after_ = 0;       // So many attempts had ended when the inputs were last compared.
+  std::optional<Sent> awaited_;          // What the kill under way passes on, if its sender waits for it.
+  std::vector<Sent> refused_;  // The attempt's queue was full, and their senders have yet to be told.
 };
 
 }  // namespace vproc::shell

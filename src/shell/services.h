@@ -21,6 +21,7 @@ struct Services {
   Interner<Environment> environments;
   RecentEnvironments recent_environments;
   std::array<std::weak_ptr<Settings>, 16> waiters_settings;  // The latest first. See start_need.
+  std::pair<Pid, std::string> last_complaint;  // Of a `need --each`, whose frames need not all repeat it.
   std::shared_ptr<Functions> no_functions = std::make_shared<Functions>();
   std::unique_ptr<Scratch> spare_scratch;
   std::uint32_t weighings = 0;  // See Scales.

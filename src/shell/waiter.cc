@@ -1,12 +1,21 @@
 #include "shell/waiter.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <climits>
 
+#include "base/launch_variables.h"
+#include "frames/redos.h"
+#include "frames/survivors.h"
+#include "frames/waits.h"
 #include "likeness/likeness.h"
 #include "room/evictions.h"
 #include "shell/builtins/builtin.h"
+#include "shell/each.h"
+#include "shell/need_command.h"
 #include "shell/retrier.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
@@ -19,10 +28,10 @@ namespace {
 
 constexpr std::string_view usage =
     "usage: need [-c CORES] [-m SIZE] [-r NAME=COUNT] [-t TAG] [-i FILE] [-o FILE] [--local-tmp]\n"
-    "            [--name TEXT] [--log FILE]\n"
+    "            [--name TEXT] [--log FILE] [--each FRAMES [--chunk N]] [--hold] [--keep[=SECONDS]]\n"
     "            [--retry N [--on fail,memory,timeout]] [--timeout S] [--evict SIGNAL:SECONDS|park] COMMAND "
     "[ARG...]";
-constexpr int usage_error = 2;
+const Name make_flags_name("MAKEFLAGS");
 constexpr std::size_t copies_at_start = 3;  // Of its files' names: its own, the way back's and the pledge's.
 constexpr std::size_t short_names =
     4096;  // A need is not to blame for a full account unless its files' are longer.
@@ -39,19 +48,27 @@ void set_code(State& state, Services& services, std::string_view text) {
   state.at = {services.library.compile({"need", 1, text}, {}).code};
 }
 
-// A shell that only says something and exits.
-std::unique_ptr<Pproc> speaker(Services& services, State state, std::string_view message, int status) {
-  state.functions = std::make_shared<Functions>();
-  state.arguments =
-      make_arguments(std::array{Text(message), Text::of(status), Text::of(status == 0 ? 1 : 2)});
-  set_code(state, services, R"({ printf '%s\n' "$1" >&"$3"; exit "$2"; })");
-  return std::make_unique<Shell>(services, std::move(state));
+State state_for_need(Process& process) {
+  State state = subshell_state(process, Needs{.arguments = false});
+  state.options.set(Option::xtrace, false);
+  state.forked_in_function = state.forked_in_loop = false;
+  if (const Name fed(fed_input_variable); !process.value_of(fed).empty())
+    state.variables.put({fed.text, {}, fed.hash});
+  return state;
+}
+
+bool was_executed_as_need(const State& state) { return last_component(state.settings->name) == "need"; }
+
+void put_exported(State& state, std::string_view name, Text value) {
+  const Name variable(name);
+  state.variables.put({variable.text, std::move(value), variable.hash, true, true});
 }
 
 // A `need` that a real program started has settings and functions of its own, where those of one script share
 // their parent's. Of these, a command that is not the shell's own uses only what a program inherits.
 void share_with_other_waiters(State& state, Services& services) {
   state.functions = services.no_functions;
+  if (state.settings->briefing.for_interpreter) return;  // That is its job's alone.
   const auto inherited = [](const Settings& of) {
     return std::tuple(of.name.view(), encode(of.folder), of.umask, of.niceness,
                       std::string_view(of.scheduling), of.ignored_on_entry, encode(of.limits));
@@ -83,6 +100,16 @@ bool is_on_path(Process& process, std::string_view name) {
   return found || found.error() != ENOENT;
 }
 
+// A program's licences and tags, by `vp run --need`, are not lost to a `need` that names it.
+void add_programs_own_need(const Vproc& self, std::span<const Text> command, room::Need& need) {
+  const std::vector<Text> operands = under_job_need(self, command.front(), command);
+  if (operands.empty()) return;
+  const auto usual = room::parse_need(std::vector<std::string_view>(operands.begin(), operands.end()));
+  if (!usual) return;
+  for (const auto& [name, count] : usual->need.counts) need.counts.try_emplace(name, count);
+  need.tags.insert(usual->need.tags.begin(), usual->need.tags.end());
+}
+
 // Whatever else a function or a builtin depends on is compared when it comes to use it.
 Dependence dependence_of(const State& state, std::string_view command, bool is_own) {
   if (is_own) return state.functions->find(command) != nullptr ? Dependence::folder : Dependence::none;
@@ -91,17 +118,23 @@ Dependence dependence_of(const State& state, std::string_view command, bool is_o
 
 }  // namespace
 
+std::unique_ptr<Pproc> make_speaker(Services& services, State state, std::string_view message, int status) {
+  state.functions = std::make_shared<Functions>();
+  state.arguments =
+      make_arguments(std::array{Text(message), Text::of(status), Text::of(status == 0 ? 1 : 2)});
+  set_code(state, services, R"({ printf '%s\n' "$1" >&"$3"; exit "$2"; })");
+  return std::make_unique<Shell>(services, std::move(state));
+}
+
 std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operands, bool only_programs) {
-  State state = subshell_state(process, Needs{.arguments = false});
-  state.options.set(Option::xtrace, false);
-  state.forked_in_function = state.forked_in_loop = false;
   if (operands.size() == 1 && operands.front() == "--help")
-    return speaker(process.services, std::move(state), usage, 0);
+    return make_speaker(process.services, state_for_need(process), usage, 0);
 
   process.effort.add(operands.size());
-  room::Parsed<room::NeedOptions> options =
-      room::parse_need(std::vector<std::string_view>(operands.begin(), operands.end()));
+  const std::vector<std::string_view> words(operands.begin(), operands.end());
+  room::Parsed<room::NeedOptions> options = room::parse_need(words);
   const auto misused = [&](std::string message) {
+    State state = state_for_need(process);
     state.arguments = make_arguments(operands);
     Wish wish{.queued = process.services.room.wall_time(), .misuse = std::move(message)};
     if (options) wish.labels = std::move(options->labels);
@@ -109,48 +142,99 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   };
   if (!options || options->length == operands.size())
     return misused(fmt::format("need: {}\n{}", options ? "no command is given" : options.error(), usage));
-  if (!options->files.outputs.empty() && is_given_input(process.state)) {
+  if (!options->each && !options->files.outputs.empty() && is_given_input(process.state)) {
     return misused(
         "need: under -o stdin is /dev/null: name the file with -i, and redirect inside the need, as in "
         "sh -c 'render <scene'");
   }
   const std::span<const Text> command = operands.subspan(options->length);
-  const bool is_program = last_component(state.settings->name) == "need";  // A real program has executed it.
-  const bool is_own =
-      !only_programs &&
-      (find_builtin(command.front()) != nullptr || state.functions->find(command.front()) != nullptr) &&
-      !(is_program && is_on_path(process, command.front()));
+  if (options->terms.keeping && !options->each && is_given_input(process.state))
+    return misused("need: a kept frame has no stdin: redirect inside the need, as in sh -c 'render <scene'");
+  if (options->terms.keeping && !only_programs && process.state.functions->find(command.front()) != nullptr)
+    return misused("need: only a program can be kept: put the function in a script");
+  only_programs |= static_cast<bool>(options->terms.keeping);
+  const bool is_own = !only_programs &&
+                      (find_builtin(command.front()) != nullptr ||
+                       process.state.functions->find(command.front()) != nullptr) &&
+                      !(was_executed_as_need(process.state) && is_on_path(process, command.front()));
+  if (was_executed_as_need(process.state) && is_own)
+    process.self.set_disposition(SIGCHLD, Disposition::default_action);
+  if (!options->each) return make_need(process, std::move(*options), command, is_own);
+
+  process.effort.add(options->each->frames.size());
+  room::Parsed<frames::Shot> shot = frames::Shot::plan(*options, std::span(words).subspan(options->length));
+  if (!shot) return misused("need: " + shot.error());
+  State state = state_for_need(process);
   state.arguments = make_arguments(command);
-  if (is_program && !is_own) share_with_other_waiters(state, process.services);
-  if (is_program && is_own) process.self.set_disposition(SIGCHLD, Disposition::default_action);
+  state.descriptors.set_like_siblings(STDIN_FILENO, process.services.streams.null(O_RDONLY));
+  return std::make_unique<Each>(process.services,
+                                EachState{std::move(state), {.shot = std::move(*shot), .is_own = is_own}});
+}
+
+std::unique_ptr<Pproc> make_need(Process& process, room::NeedOptions options, std::span<const Text> command,
+                                 bool is_own, const Batch::Requeued& earlier) {
+  State state = state_for_need(process);
+  state.arguments = make_arguments(command);
+  if (const std::optional<FrameSpan> chunk = options.labels.or_blank().frames) {
+    put_exported(state, "VP_FIRST", Text::of(chunk->first));
+    put_exported(state, "VP_LAST", Text::of(chunk->last));
+  }
+  if (!is_own) add_programs_own_need(process.self, command, options.need);
+  if (was_executed_as_need(state) && !is_own) share_with_other_waiters(state, process.services);
   const std::string_view run = is_own ? R"("$@")" : R"(exec -- "$@")";
-  const bool has_log = !options->labels.or_blank().log.empty();  // It becomes $1 once the need has room.
+  const bool has_log = !options.labels.or_blank().log.empty();  // It becomes $1 once the need has room.
   set_code(state, process.services,
            fmt::format("{}{}{}", has_log ? R"(exec >>"$1" 2>&1 && shift && )" : "",
-                       options->has_local_tmp ? "command vptmp && " : "", run));
-  Wish wish{.need = std::move(options->need),
-            .terms = options->terms,
-            .files = std::move(options->files),
-            .labels = std::move(options->labels),
+                       options.has_local_tmp ? "command vptmp && " : "", run));
+  Wish wish{.need = std::move(options.need),
+            .terms = options.terms,
+            .files = std::move(options.files),
+            .labels = std::move(options.labels),
             .queued = process.services.room.wall_time(),
-            .dependence = dependence_of(state, command.front(), is_own),
-            .retries = options->retries};
-  if (!wish.files.outputs.empty()) wish.deed = describe_deed(process, state, is_own);
-  if (wish.deed) wish.deed->has_log = has_log;
+            .dependence = dependence_of(state, command.front(), is_own)};
+  wish.awaits_survivor = !process.self.job().overlapped.empty();
+  if (options.retries) wish.attempts.emplace(*options.retries, wish.terms.retry_on, options.holds);
+  if (!wish.files.outputs.empty()) {
+    withhold_input(process, state);
+    wish.deed = frames::Deed{.digest = frames::as_redone(digest_of_command(process, state, is_own),
+                                                         process.self.job(), wish.labels.or_blank().name),
+                             .has_log = has_log,
+                             .never_resumes = earlier.runs != 0};
+  }
+  if (earlier.runs != 0) {
+    wish.origin = earlier.origin;
+    wish.number = earlier.runs + 1;
+    wish.seniority = room::seniority_of(process.self);  // It goes before those that have yet to run.
+  }
   return make_waiter(process.services, {std::move(state), std::move(wish)});
 }
 
 std::unique_ptr<Pproc> make_waiter(Services& services, NeedState state) {
-  if (state.wish.retries) return std::make_unique<Retrier>(services, std::move(state));
+  if (state.wish.attempts) return std::make_unique<Retrier>(services, std::move(state));
   return std::make_unique<Waiter>(services, std::move(state));
 }
 
 Waiter::Waiter(Services& services, NeedState state)
     : Shell(services, std::move(state.shell)), wish_(std::move(state.wish)) {}
 
-std::string Waiter::command_words() const { return join(state_.arguments.list(), max_listed_command); }
+// Every user can read these. A function's arguments are on no command line, so a script may trust them with a
+// secret. Numbers are kept, since they tell one frame from another.
+std::string Waiter::command_words() const {
+  const std::span<const Text> words = state_.arguments.list();
+  if (words.empty() || state_.functions->find(words.front()) == nullptr)
+    return join(words, max_listed_command);
+  const auto is_hidden = [](const Text& word) {
+    return word.view().find_first_not_of("0123456789") != word.view().npos;
+  };
+  std::vector<Text> shown{words.front()};
+  std::ranges::replace_copy_if(words.subspan(1, std::min(words.size() - 1, max_listed_command)),
+                               std::back_inserter(shown), is_hidden, Text("..."));
+  return join(shown, max_listed_command);
+}
 
 std::optional<std::string> Waiter::waits_for() const {
+  if (cache_timer_ != nullptr && cache_timer_->is_set()) return std::string(frames::waiting_for_caches);
+  if (wish_.awaits_survivor) return std::string(frames::waiting_for_survivor);
   const room::Place::Range range = place_.range();
   const std::string_view where = range == room::Place::Range::farm      ? ""
                                  : range == room::Place::Range::machine ? " on its own machine"
@@ -165,10 +249,46 @@ std::optional<NeedFacts> Waiter::queued_need() const {
 }
 
 NeedFacts Waiter::facts() const {
-  auto [name, log] = wish_.labels.or_blank();
-  const std::string& folder = state_.settings->folder.path;
-  if (!log.empty() && !log.starts_with('/')) log = fmt::format("{}/{}", folder == "/" ? "" : folder, log);
-  return {name, log.substr(0, PATH_MAX), wish_.number, wish_.queued, wish_.need.cores, wish_.need.memory};
+  const auto& [name, log, chunk] = wish_.labels.or_blank();
+  const auto absolute = [&folder = state_.settings->folder.path](const std::string& path) {
+    const bool is_whole = path.empty() || path.starts_with('/');
+    return (is_whole ? path : fmt::format("{}/{}", folder == "/" ? "" : folder, path)).substr(0, PATH_MAX);
+  };
+  NeedFacts facts{name, absolute(log), wish_.number, wish_.queued, wish_.need.cores, wish_.need.memory,
+                  chunk};
+  if (!wish_.files.outputs.empty()) facts.output = absolute(wish_.files.outputs.front());
+  facts.origin = wish_.origin != Pid() ? wish_.origin : self_->pid();
+  facts.digest = digest();
+  return facts;
+}
+
+// Every user can read it, so it tells no more of a function's arguments than `command_words` does.
+std::uint32_t Waiter::digest() const {
+  if (self_->job().receipts.empty() || !wish_.labels.or_blank().name.empty()) return 0;
+  const std::span<const Text> words = state_.arguments.list();
+  const bool is_function = !words.empty() && state_.functions->find(words.front()) != nullptr;
+  const std::string whole =
+      (is_function ? command_words() : join(words)) + '\0' + state_.settings->folder.path;
+  return static_cast<std::uint32_t>(XXH3_64bits(whole.data(), whole.size()));
+}
+
+// Now, and not when it is killed in the queue: Ctrl-C then costs nothing, and its node may die with it.
+void Waiter::enrol() {
+  if (wish_.origin != Pid()) return;
+  wish_.origin = self_->pid();
+  tell_history(Attempt::Kind::enrolled);
+}
+
+void Waiter::tell_history(Attempt::Kind kind) {
+  const auto& listener = services_.room.hooks().enrolled;
+  if (!listener || room::room_of(*self_)) return;  // One inside another is part of that.
+  Attempt entry = record();
+  entry.kind = kind;
+  if (kind == Attempt::Kind::reused) {
+    entry.status = Status::exited(0);
+    entry.as_of = services_.room.wall_time();
+  }
+  listener(*self_, entry);
 }
 
 Attempt Waiter::record() const {
@@ -188,6 +308,7 @@ void Waiter::give_up(Status status) {
 }
 
 bool Waiter::settle_in() {
+  enrol();
   if (!std::exchange(is_weighed_, true)) weigh();
   const bool is_new = !files_charge_.has_account();
   if (is_new) files_charge_ = Charge(&self_->memory(), copies_at_start * footprint_of(wish_.files));
@@ -195,7 +316,7 @@ bool Waiter::settle_in() {
     fail(describe(Error::out_of_memory), 1);
     return false;
   }
-  if (!wish_.is_attempt) wish_.seniority = room::seniority_of(*self_);
+  if (!wish_.is_attempt && wish_.number == 1) wish_.seniority = room::seniority_of(*self_);
   follow_parent();
   return true;
 }
@@ -226,28 +347,47 @@ bool Waiter::may_begin_here() {
     wish_.passed_over.push_back({services_.options.roster->machine(), verdict->why});
   services_.room.give_back(*self_);
   are_inputs_same_.reset();
+  if (wish_.deed) wish_.deed->leave_room();
   checks_ = {};
+  note_.reset();
   services_.room.wake_soon(*self_);
   wish_.followed = no_node;
   follow_parent();
   return false;
 }
 
+frames::DeedChecks::Subject Waiter::as_subject() {
+  const Text* make_flags = state_.variables.value(make_flags_name);
+  return {services_.streams,
+          services_.room,
+          *self_,
+          state_.descriptors,
+          state_.settings->folder,
+          wish_.files,
+          make_flags != nullptr ? make_flags->view() : ""};
+}
+
+std::vector<frames::Inherited> Waiter::inherited() {
+  return frames::roles_of(services_.streams, state_.descriptors, as_subject().make_flags);
+}
+
+bool Waiter::is_held_up_by_survivor() {
+  if (wish_.awaits_survivor)
+    wish_.awaits_survivor =
+        services_.options.survivors->hold_up(*self_, state_.settings->folder, wish_.files);
+  return wish_.awaits_survivor;
+}
+
 bool Waiter::is_to_do() {
-  using enum DeedChecks::Finding;
+  if (is_held_up_by_survivor()) return false;
   if (!wish_.deed || wish_.deed->is_to_do) return true;
-  const std::optional<DeedChecks::Finding> finding = checks_.examine(as_subject(), *wish_.deed);
-  if (!finding) return false;
-  if (finding == done) self_->exit(Status::exited(0));
-  if (finding == bad_stdout || finding == bad_stderr) {
-    if (!room::room_of(*self_)) wish_.record = record();  // So that it counts as failed.
-    fail(fmt::format(
-             "under -o it may be skipped, so its {} must be the job's own, /dev/null, or a file that is "
-             "opened with >>",
-             finding == bad_stdout ? "stdout" : "stderr"),
-         usage_error);
+  const std::optional<bool> is_done = checks_.is_done(as_subject(), *wish_.deed);
+  if (!is_done) return false;
+  if (*is_done) {
+    tell_history(Attempt::Kind::reused);
+    self_->exit(Status::exited(0));
   }
-  wish_.deed->is_to_do = finding == to_do;
+  wish_.deed->is_to_do = !*is_done;
   return wish_.deed->is_to_do;
 }
 
@@ -269,58 +409,62 @@ bool Waiter::has_compared_inputs() {
   return stamps.has_value();
 }
 
-// That is done as late as can be, since an input may change while the need is queued.
-bool Waiter::has_stamped_inputs() {
-  if (!wish_.deed || !has_room_here()) return true;
-  return checks_.stamp_inputs(as_subject(), *wish_.deed) && checks_.stamp_run(as_subject(), *wish_.deed) &&
-         (!wish_.spares_checkpoint || checks_.stamp_checkpoint(as_subject(), *wish_.deed));
+void Waiter::export_variable(std::string_view name, std::string_view value) {
+  put_exported(state_, name, Text(value));
 }
 
-bool Waiter::has_told_of_outputs() {
-  if (has_told_of_outputs_ || !wish_.is_attempt || !wish_.deed || !has_room_here()) return true;
-  has_told_of_outputs_ = services_.room.evictions().tell_of_beginning(
-      *self_, encode(wish_.deed->run->provenance.value_or(local::Provenance{})));
-  return has_told_of_outputs_;
-}
-
-// In a job that has attempts, the folder of runs has the last word on this.
-bool Waiter::follows_cut() const {
-  if (are_inputs_same_ == true) return true;
-  return wish_.deed && !wish_.deed->digest.empty() &&
-         (self_->job().attempt > 1 || wish_.follows_sparing_failure);
+// An inner need has its part of the room around it. A stray has none, and is told what it has asked for.
+void Waiter::tell_booking(bool is_outermost) {
+  room::Amount amount{wish_.need.cores, wish_.need.memory};
+  const room::Amount held = services_.room.holds().find(Kernel::tenancy_of(*self_)->hold)->amount;
+  if (held.cores != 0)
+    amount = is_outermost ? held : wish_.need.on({static_cast<std::uint32_t>(held.cores), held.memory});
+  export_variable("VP_CORES", std::to_string(amount.cores));
+  export_variable("VP_MEMORY", std::to_string(amount.memory));
 }
 
 // The one place that lets a command go on from a checkpoint.
 void Waiter::offer_checkpoint() {
-  if (wish_.deed &&
-      state_.variables.value(resume_name) != nullptr)  // An outer need's says nothing of our outputs.
-    state_.variables.put({resume_name.text, Text::of(0), resume_name.hash, true, true});
-  if (!wish_.is_attempt || !follows_cut()) return;
-  const auto run = wish_.deed ? wish_.deed->run.value_or(local::StampRun::Finding{})
-                              : local::StampRun::Finding{.may_resume = true};
-  if (run.may_resume) state_.variables.put({resume_name.text, Text::of(1), resume_name.hash, true, true});
-  if (!run.has_only_foreign_files_against_it) return;
-  self_->add_notice({.text =
-                         "a need began afresh, since a file of its -o may not be its own work: remove old "
-                         "outputs before it runs, and give each need its own",
-                     .forbids_success = false});
+  if (wish_.deed) {
+    export_variable("VP_CHECKPOINT", frames::DeedChecks::checkpoint_of(as_subject(), *wish_.deed).path);
+    export_variable("VP_RESUME", wish_.deed->has_checkpoint == true ? "1" : "0");
+  } else if (wish_.is_attempt) {
+    export_variable("VP_RESUME", are_inputs_same_ == true ? "1" : "0");
+  }
+}
+
+// From now on, real programs too read these only through the daemon.
+void Waiter::watch_inputs() {
+  frames::Rewind::keep_count(services_.streams, state_.descriptors);
+  std::vector<std::uint64_t> inputs;
+  for (const auto& [fd, stream, role] : inherited()) {
+    const bool is_stdin_file = fd == STDIN_FILENO && S_ISREG(services_.streams.type_of(stream));
+    if (is_stdin_file ? wish_.has_own_input : role != frames::Role::input) continue;
+    if (stream->kind() != Description::Kind::client) stream->keep_count_everywhere();
+    if (const std::uint64_t number = Streams::input_number(stream)) inputs.push_back(number);
+  }
+  room::Evictions::watch_inputs(*self_, std::move(inputs));
 }
 
 void Waiter::refuse() {
+  enrol();
   if (!room::room_of(*self_)) wish_.record = record();  // So that it counts as failed.
-  give_up(Status::exited(usage_error));
-  self_->exec(speaker(services_, std::move(state_), *wish_.misuse, usage_error));
+  give_up(Status::exited(need_usage_error));
+  self_->exec(make_speaker(services_, std::move(state_), *wish_.misuse, need_usage_error));
 }
 
 void Waiter::run() {
   if (wish_.misuse) return refuse();
-  if (!may_begin_here() || !settle_in() || !is_to_do() || !has_compared_inputs() || !has_stamped_inputs() ||
-      !has_told_of_outputs())
+  if (wish_.skipped_as) return skip();
+  if (!may_begin_here() || !settle_in() || !is_to_do() || !is_wanted() || !has_seen_to_earlier_frame() ||
+      !may_ask_to_be_kept() || !has_compared_inputs())
     return;
+  if (wish_.deed && has_room_here() && !checks_.prepare(as_subject(), *wish_.deed)) return;
+  if (!has_stamped_kept_inputs() || !has_written_note() || !has_log_away()) return;
   std::set<std::string> avoided;
   for (const UnlikeMachine& machine : wish_.passed_over) avoided.insert(machine.name);
-  if (wish_.is_attempt && has_room_here()) Rewind::keep_count(services_.streams, state_.descriptors);
   const bool is_outermost = has_room_here() && Kernel::tenancy_of(*self_)->is_on_its_way;
+  if (is_outermost && may_have_mark() && !knows_mark()) return;
   const bool is_first = !std::exchange(wish_.has_asked, true);
   const StandardPipes pipes{Streams::pipe_number(state_.descriptors.get(0)),
                             Streams::pipe_number(state_.descriptors.get(1))};
@@ -340,12 +484,13 @@ void Waiter::run() {
     return fail(answer.reason, 1);
   }
   if (is_outermost) open_way_back();
-  for (const auto& [name, value] : room::variables_for(answer.devices)) {
-    const Name variable(name);
-    state_.variables.put({variable.text, Text(value), variable.hash, true, true});
-  }
+  leave_mark_with_room();
+  tell_booking(is_outermost);
+  for (const auto& [name, value] : room::variables_for(answer.devices)) export_variable(name, value);
   offer_checkpoint();
-  if (wish_.deed && !was_put_back) DeedChecks::pledge(as_subject(), *wish_.deed, wish_.labels.or_blank().log);
+  if (wish_.is_attempt) watch_inputs();
+  if (wish_.deed)
+    frames::DeedChecks::pledge(as_subject(), *wish_.deed, wish_.labels.or_blank().log, was_put_back);
   if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
 }
@@ -363,6 +508,7 @@ void Waiter::open_way_back() {
   kept->wish.record = Kernel::attempt_of(*self_);
   kept->wish.record->is_away = true;
   kept->wish.followed = no_node;
+  if (kept->wish.deed) kept->wish.deed->leave_room();
   std::array<Disposition, max_signal + 1> dispositions{};
   for (int signal = 1; signal <= max_signal; ++signal) dispositions.at(signal) = self_->disposition(signal);
   const auto charge = std::make_shared<Charge>(&self_->memory(), footprint_of(wish_.files));
@@ -380,8 +526,13 @@ void Waiter::open_way_back() {
 
 void Waiter::fail(std::string_view reason, int status) {
   give_up(Status::exited(status));
+  self_->add_usage({.was_unmet = true});
+  const bool is_of_batch = wish_.labels.or_blank().frames.has_value();
+  const auto complaint = std::pair(self_->ppid(), std::string(reason));
+  if (is_of_batch && std::exchange(services_.last_complaint, complaint) == complaint)
+    return self_->exit(Status::exited(status));  // Its `need --each` names it with the others.
   const std::string message = fmt::format("need: {}: {}", join(state_.arguments.list().first(1), 80), reason);
-  self_->exec(speaker(services_, std::move(state_), message, status));
+  self_->exec(make_speaker(services_, std::move(state_), message, status));
 }
 
 void Waiter::on_found_tied() {

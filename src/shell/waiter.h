@@ -2,13 +2,18 @@
 // room.
 #pragma once
 
+#include "frames/kept_notes.h"
 #include "room/room.h"
 #include "shell/image.h"
 #include "shell/shell.h"
 
+namespace vproc::room {
+struct Vigil;
+}  // namespace vproc::room
+
 namespace vproc::shell {
 
-inline const Name resume_name("VP_RESUME");
+inline constexpr int need_usage_error = 2;
 
 class Waiter : public Shell {
  public:
@@ -18,6 +23,7 @@ class Waiter : public Shell {
   std::optional<std::string> waits_for() const override;
   std::optional<NeedFacts> queued_need() const override;
   std::optional<Attempt> next_attempt() const override;
+  bool take_order(const NeedOrder& order) override;
   void run() override;
   bool is_handling_signals() const override { return false; }
   void stop() override { place_.leave(); }
@@ -35,31 +41,65 @@ class Waiter : public Shell {
   bool settle_in();
   // False until the command is known to be worth running. If it is not, the process ends.
   bool is_to_do();
-  DeedChecks::Subject as_subject() { return {services_, *self_, state_, wish_.files, wish_.is_attempt}; }
+  // The same, for a skip in an earlier attempt of its job.
+  bool is_wanted();
+  // The same, for a kept frame that an earlier attempt of its job has left. That is to go on, or cannot
+  // write.
+  bool has_seen_to_earlier_frame();
+  bool has_followed_note();  // False until it has a vigil for the frame of its note, or has found no note.
+  // For a need that has a vigil. False until its next attempt can go on with the frame.
+  bool can_go_on(const room::Vigil& vigil);
+  bool may_have_note() const;
+  std::string log_of_need() const;  // A shared `--log` of a kept frame, or empty.
+  void skip();                      // It is called until the process has ended.
+  bool is_held_up_by_survivor();    // See frames/survivors.h.
+  void disown_survivors_work();
+  frames::DeedChecks::Subject as_subject();
+  std::vector<frames::Inherited> inherited();
   void follow_parent() { wish_.followed = services_.room.follow_parent(*self_, wish_.followed); }
   void fail(std::string_view reason, int status);
   State copy_of_state();
 
   Wish wish_;
-  DeedChecks checks_;
+  frames::DeedChecks checks_;
+  struct ForNote {
+    frames::KeptNotes calls;
+    std::optional<frames::KeptNotes::Earlier> earlier;
+    std::optional<frames::KeptNote> own;
+    bool is_done = false;  // The earlier one has its vigil, or its own has been written.
+  };
+  std::unique_ptr<ForNote> note_;  // Null but while it is in use.
 
  private:
   NeedFacts facts() const;
+  std::uint32_t digest() const;
   Attempt record() const;
+  void enrol();
+  void tell_history(Attempt::Kind kind);
   void give_up(Status status);
+  bool may_have_mark() const;
+  bool knows_mark();
+  void end_as_skipped(std::string_view names);
+  void leave_mark_with_room();
   bool may_begin_here();
   bool has_room_here() const;
-  bool has_stamped_inputs();
   bool has_compared_inputs();
-  bool has_told_of_outputs();
-  bool follows_cut() const;
+  bool has_outlasted_caches();
+  bool may_ask_to_be_kept();
+  bool has_stamped_kept_inputs();
+  bool has_written_note();
+  bool has_log_away();
+  void export_variable(std::string_view name, std::string_view value);
+  void tell_booking(bool is_outermost);
   void offer_checkpoint();
+  void watch_inputs();
   void refuse();
   void open_way_back();
 
   room::Place place_;
+  std::unique_ptr<Timer> cache_timer_;
   bool is_weighed_ = false;
-  bool has_told_of_outputs_ = false;
+  Box<std::string> mark_;                // The path of the mark of its skip, whether or not there is one.
   Charge files_charge_;                  // For the names of -i and -o.
   std::optional<bool> are_inputs_same_;  // As before the first attempt. Found out each time that it has room.
 };
@@ -68,6 +108,11 @@ class Waiter : public Shell {
 // builtin.
 std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operands,
                                   bool only_programs = false);
+// The same for options that have been read, and have no --each. `is_own` if the command is one of those two.
+std::unique_ptr<Pproc> make_need(Process& process, room::NeedOptions options, std::span<const Text> command,
+                                 bool is_own, const Batch::Requeued& earlier = {});
+// A shell that only says something and exits.
+std::unique_ptr<Pproc> make_speaker(Services& services, State state, std::string_view message, int status);
 std::unique_ptr<Pproc> make_waiter(Services& services, NeedState state);
 
 }  // namespace vproc::shell

@@ -9,10 +9,10 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 
-#include "base/numbers.h"
 #include "base/timers.h"
+#include "os/folder_marker.h"
+#include "os/history_user.h"
 #include "os/mountinfo.h"
 #include "os/own_folder.h"
 #include "spawner/proc_mount.h"
@@ -21,7 +21,7 @@
 namespace vproc::spawner {
 namespace {
 
-constexpr Duration patience = 15s, retry_interval = 5s, check_interval = 2s;
+constexpr Duration patience = 15s, retry_interval = 2s, check_interval = 2s;
 constexpr mode_t mode_of_tmp = 01777;
 
 void require(bool has_succeeded, const std::string& what) {
@@ -43,9 +43,9 @@ void mount_without_caches(const mounts::Mount& nfs) {
   std::erase_if(options, [](std::string_view option) {
     return option.starts_with("acreg") || option.starts_with("acdir") || option.starts_with("lookupcache=") ||
            option.starts_with("local_lock=") || option == "nocto" || option == "nosharecache" ||
-           option == "fsc";
+           option == "fsc" || option.starts_with("soft");
   });
-  const std::string text = fmt::format("{},noac,lookupcache=none", fmt::join(options, ","));
+  const std::string text = fmt::format("{},hard,noac,lookupcache=none", fmt::join(options, ","));
   require(
       mount(nfs.source.c_str(), nfs.path.c_str(), nfs.type.c_str(), MS_NOSUID | MS_NODEV, text.c_str()) == 0,
       fmt::format("mount {} with noac", nfs.source));
@@ -96,61 +96,18 @@ os::Fd provide_folder(const std::string& scratch, const char* name) {
   return std::move(*folder);
 }
 
-std::uint32_t digest_of(const std::string& text) {
-  return std::max(static_cast<std::uint32_t>(std::hash<std::string>()(text)), Scratch::none + 1);
+// Nothing is made in a folder that has none, since it may be a bare mount point.
+std::string marker_of(const std::string& scratch) {
+  const OrErrno<mounts::FolderSighting> seen = os::look_at_folder(scratch);
+  if (!seen) throw std::system_error(seen.error(), std::generic_category(), "cannot find " + scratch);
+  if (seen->marker.empty()) throw std::runtime_error(scratch + " has no marker");
+  return seen->marker;
 }
 
-// It goes by the order of the mounts, which misleads if one has been moved. So only a change in it counts.
-std::optional<std::uint64_t> device_listed_for(const std::string& folder) {
-  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
-  const mounts::Mount* holder = mounts::mount_holding(folder, all);
-  return holder != nullptr ? std::optional<std::uint64_t>(holder->device) : std::nullopt;
-}
-
-// A link that passes the number of a removed /tmp on to the one that has that inode.
-std::string succession_in(const std::string& scratch, ino_t inode) {
-  return fmt::format("{}/.vp-tmp-{}", scratch, inode);
-}
-
-struct stat status_of_tmp() {
+std::pair<std::uint64_t, std::uint64_t> identity_of(const std::string& scratch) {
   struct stat folder {};
-  require(stat("/tmp", &folder) == 0, "find /tmp");
-  return folder;
-}
-
-// A file server gives a folder the same inode on every machine. /var/tmp is left out, since it is often
-// empty for so long that a cleaner takes it.
-std::uint32_t own_number_of(const struct stat& folder) { return digest_of(std::to_string(folder.st_ino)); }
-
-std::uint32_t number_of_tmp(const std::string& scratch) {
-  const struct stat folder = status_of_tmp();
-  const std::uint32_t own = own_number_of(folder);
-  const std::string path = succession_in(scratch, folder.st_ino);
-  struct stat link {};
-  require(lstat(path.c_str(), &link) == 0 || errno == ENOENT, "find " + path);
-  if (!S_ISLNK(link.st_mode) || (link.st_uid != 0 && link.st_uid != folder.st_uid)) return own;
-  return parse_number<std::uint32_t>(std::filesystem::read_symlink(path).native()).value_or(own);
-}
-
-// Members' records have the number with which they joined. An inode may have been an earlier /tmp's.
-void pass_number_on(const std::string& scratch, std::uint32_t number) {
-  if (number_of_tmp(scratch) == number) return;
-  const std::string path = succession_in(scratch, status_of_tmp().st_ino);
-  std::remove(path.c_str());
-  require(symlink(std::to_string(number).c_str(), path.c_str()) == 0 || errno == EEXIST, "make " + path);
-}
-
-void identify(FarmTmp& made, const std::string& scratch) {
-  made.scratch.folders = number_of_tmp(scratch);
-  const mounts::Mount mount = mount_of(scratch);
-  if (mount_of(scratch + "/tmp").device != mount_of("/tmp").device)
-    throw std::runtime_error(scratch + " has just been mounted");
-  if (mount.is_served()) return;
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  made.scratch.disk = digest_of(fmt::format("{} {}", boot, mount.device));
-  made.own_folder = std::filesystem::canonical(scratch);
-  made.own_device = device_listed_for(made.own_folder).value_or(mount.device);
+  require(stat(scratch.c_str(), &folder) == 0, "find " + scratch);
+  return {folder.st_dev, folder.st_ino};
 }
 
 // It has a thread to itself, which it takes into the new namespace.
@@ -171,6 +128,7 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
     if (ties::is_replaced(scratch) || ties::is_replaced(std::filesystem::weakly_canonical(scratch).native()))
       throw std::runtime_error(fmt::format("they would hide {}: choose another `scratch`", scratch));
   }
+  const std::string marker = scratch.empty() ? "" : marker_of(scratch);
   const bool is_remounted = !scratch.empty() && make_exact(scratch, declared);
   for (const auto& [path, name] : ties::farms_places) {
     // This also hides the machine's own while the farm's is being replaced.
@@ -181,10 +139,13 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
     }
   }
   // A squashed root could not set aside a user's folder of this name later.
-  if (struct stat tmp{}; !scratch.empty() && stat("/tmp", &tmp) == 0 && tmp.st_uid != 0)
+  if (struct stat tmp{}; !scratch.empty() && stat("/tmp", &tmp) == 0 && tmp.st_uid != 0) {
+    const os::AsHistoryUser owner;
     mkdir((scratch + "/history").c_str(), 0755);
-  FarmTmp made{std::move(space), is_remounted};
-  if (!scratch.empty()) identify(made, scratch);
+  }
+  if (scratch.empty()) return {std::move(space)};
+  FarmTmp made{std::move(space), is_remounted, marker, identity_of(scratch)};
+  if (marker_of(scratch) != marker) throw std::runtime_error(scratch + " has just been mounted");
   return made;
 }
 
@@ -204,12 +165,21 @@ bool can_mount(const std::string& scratch, const mounts::Declarations& declared)
   }
 }
 
-// True if it had been removed.
-bool renew(const ties::FarmsPlace& place, const std::string& scratch) {
+// True if it had been removed. It is the oldest file that a cleaner finds there.
+bool renew_marker(const std::string& scratch, const FarmTmp& made) {
+  const std::string path = fmt::format("{}/{}", scratch, mounts::FolderSighting::marker_name);
+  return access(path.c_str(), F_OK) != 0 && errno == ENOENT && identity_of(scratch) == made.identity &&
+         os::put_marker(scratch, made.marker);
+}
+
+// Likewise.
+bool renew(const ties::FarmsPlace& place, const std::string& scratch, const FarmTmp& made) {
   struct stat found {};
   const bool is_removed =
       stat(place.path, &found) == 0 ? found.st_nlink == 0 : errno == ESTALE || errno == ENOENT;
   if (!is_removed) return false;
+  if (identity_of(scratch) != made.identity && marker_of(scratch) != made.marker)
+    throw std::runtime_error(scratch + " is another folder now");
   const os::Fd fresh = copy_mount(provide_folder(scratch, place.name).get(), "");
   require(fresh && umount2(place.path, MNT_DETACH) == 0 && attach(fresh, place.path),
           fmt::format("mount {}", place.path));
@@ -217,10 +187,6 @@ bool renew(const ties::FarmsPlace& place, const std::string& scratch) {
 }
 
 }  // namespace
-
-bool FarmTmp::is_covered() const {
-  return !own_folder.empty() && device_listed_for(own_folder).value_or(own_device) != own_device;
-}
 
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
                                                   const mounts::Declarations& declared) {
@@ -240,15 +206,12 @@ void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
       return log("cannot watch the farm's /tmp: " + std::generic_category().message(errno));
     for (std::string trouble;; std::this_thread::sleep_for(check_interval)) {
       try {
+        if (renew_marker(scratch, *made))
+          log(fmt::format("the marker of {} was removed, and is made again", scratch));
         for (const ties::FarmsPlace& place : ties::farms_places) {
-          if (!renew(place, scratch)) continue;
-          log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
-          if (&place == &ties::farms_places.front()) pass_number_on(scratch, made->scratch.folders);
+          if (renew(place, scratch, *made))
+            log(fmt::format("{}/{} was removed, and is made again", scratch, place.name));
         }
-        // A cleaner may take the link too. Another node's link stays, or the two would replace each other's.
-        if (number_of_tmp(scratch) == own_number_of(status_of_tmp()))
-          pass_number_on(scratch, made->scratch.folders);
-        *made->is_outdated = number_of_tmp(scratch) != made->scratch.folders;
       } catch (const std::runtime_error& error) {
         if (std::exchange(trouble, error.what()) != error.what()) log("no job can start here: " + trouble);
       }
@@ -256,10 +219,15 @@ void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
   }).detach();
 }
 
-std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared) {
-  std::packaged_task<void()> task([=] {
-    do std::this_thread::sleep_for(retry_interval);
-    while (!can_mount(scratch, declared));
+std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared,
+                                 std::function<void(std::chrono::steady_clock::time_point)> on_failure) {
+  std::packaged_task<void()> task([=, on_failure = std::move(on_failure)] {
+    for (;;) {
+      std::this_thread::sleep_for(retry_interval);
+      const auto began = std::chrono::steady_clock::now();
+      if (can_mount(scratch, declared)) return;
+      on_failure(began);
+    }
   });
   std::future<void> possible = task.get_future();
   std::thread(std::move(task)).detach();

@@ -1,13 +1,11 @@
 // Mounts the farm's /tmp and /var/tmp, once for each daemon: docs/machines.md.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <future>
 #include <string>
 #include <tl/expected.hpp>
 
-#include "link/roster.h"
 #include "mounts/verdict.h"
 #include "os/fd.h"
 
@@ -16,16 +14,9 @@ namespace vproc::spawner {
 struct FarmTmp {
   os::Fd space;  // A mount namespace that has them, from which each agent copies them.
   bool is_remounted =
-      false;  // The machine's own mount of the scratch folder has caches, and theirs has none.
-  Scratch scratch{Scratch::none};
-  // If the scratch folder is on the machine's own disk: its path with no links, and that disk.
-  std::string own_folder;
-  std::uint64_t own_device = 0;
-  // Set by keep_farm_tmp, while a daemon that started now would have another `scratch`.
-  std::shared_ptr<std::atomic<bool>> is_outdated = std::make_shared<std::atomic<bool>>();
-
-  // Whether something has since been mounted over that folder. It never waits for a file server.
-  bool is_covered() const;
+      false;           // The machine's own mount of the scratch folder has caches, and theirs has none.
+  std::string marker;  // Of the scratch folder.
+  std::pair<std::uint64_t, std::uint64_t> identity;  // Its device and inode, in `space`.
 };
 
 // An error is a sentence that says why. With no `scratch` they are empty and read-only. The caller's own
@@ -33,11 +24,14 @@ struct FarmTmp {
 tl::expected<FarmTmp, std::string> mount_farm_tmp(const std::string& scratch,
                                                   const mounts::Declarations& declared);
 
-// From now on, on a thread, makes either folder again if it is removed, as by a cleaner of old files.
+// From now on, on a thread, makes either folder, or the marker, again if it is removed, as by a cleaner of
+// old files.
 void keep_farm_tmp(std::shared_ptr<const FarmTmp> made, std::string scratch,
                    std::function<void(const std::string&)> log);
 
 // Tries again and again, on a thread. The result becomes ready once `mount_farm_tmp` would succeed.
-std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared);
+// `on_failure` is called on that thread, with the time at which the attempt began.
+std::future<void> await_farm_tmp(const std::string& scratch, const mounts::Declarations& declared,
+                                 std::function<void(std::chrono::steady_clock::time_point)> on_failure);
 
 }  // namespace vproc::spawner

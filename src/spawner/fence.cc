@@ -12,7 +12,6 @@
 #include <sstream>
 
 namespace vproc::spawner {
-namespace {
 
 std::vector<pid_t> threads_of(pid_t process) {
   std::vector<pid_t> threads;
@@ -23,6 +22,8 @@ std::vector<pid_t> threads_of(pid_t process) {
   }
   return threads;
 }
+
+namespace {
 
 // The fields of a process's "stat" file, from its state on. Reading that waits for a process that is
 // executing a program, so it is only for agents, which never do.

@@ -29,6 +29,7 @@ bool was_continued(pid_t agent);
 enum class Condition : std::uint8_t { running, stopped, ending };
 Condition condition_of(pid_t process);
 
+std::vector<pid_t> threads_of(pid_t process);
 std::vector<pid_t> children_of(pid_t process);
 std::vector<pid_t> family_of(pid_t process);  // It and all its descendants.
 

@@ -6,12 +6,12 @@
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
-
-#include <filesystem>
 
 #include "base/job_names.h"
 #include "os/own_folder.h"
+#include "spawner/cover.h"
 #include "spawner/proc_mount.h"
 
 namespace vproc::spawner {
@@ -45,15 +45,18 @@ os::Fd provide_own_folder(const OwnFolder& kind, std::string_view cluster, JobId
   return {};
 }
 
-// The mount below `place` goes on getting the machine's new mounts, and passes none of ours back.
-bool cover(std::string_view place, const os::Fd& with) {
-  std::error_code error;
-  std::filesystem::path below = std::filesystem::canonical(place, error);
-  while (mount(nullptr, below.c_str(), nullptr, MS_SLAVE, nullptr) != 0) {
-    if (errno != EINVAL || !below.has_relative_path()) return false;
-    below = below.parent_path();
-  }
-  return attach(with, std::string(place).c_str());
+bool is_full(std::string_view folder) {
+  struct statvfs disk {};
+  return statvfs(std::string(folder).c_str(), &disk) == 0 &&
+         ((disk.f_files != 0 && disk.f_favail == 0) || (disk.f_blocks != 0 && disk.f_bavail == 0));
+}
+
+// It has no inode to spare.
+os::Fd make_full_disk() {
+  const os::Fd plan(fsopen("tmpfs", FSOPEN_CLOEXEC));
+  fsconfig(plan.get(), FSCONFIG_SET_STRING, "nr_inodes", "1", 0);
+  fsconfig(plan.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  return os::Fd(fsmount(plan.get(), FSMOUNT_CLOEXEC, 0));
 }
 
 }  // namespace
@@ -66,7 +69,8 @@ std::string OwnFolder::of_job(std::string_view cluster, JobId job) const {
   return fmt::format("{}/{}", of_cluster(cluster), file_name_of(job));
 }
 
-OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view cluster, JobId job) {
+OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view cluster, JobId job,
+                                            const std::vector<std::string>& covered) {
   const os::Fd machines(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   if (!machines || setns(farm_tmp, CLONE_NEWNS) != 0) return tl::unexpected(errno);
   const os::Fd tmp = copy_mount(AT_FDCWD, "/tmp"), var_tmp = copy_mount(AT_FDCWD, "/var/tmp");
@@ -80,10 +84,11 @@ OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view clust
     if (lock && cover(kind.place, copy_mount(lock.get(), OwnFolder::files.data()))) continue;
     // A full disk costs only `need --local-tmp`. Not even root's may fill the machine's /run instead.
     if (kind.place != own_disk.place) return tl::unexpected(errno);
+    if (is_full(kind.store) && cover(kind.place, make_full_disk())) continue;
     if (cover(kind.place, copy_mount(AT_FDCWD, kind.place.data())))
       mount(nullptr, kind.place.data(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr);
   }
-  if (!cover("/tmp", tmp) || !cover("/var/tmp", var_tmp) ||
+  if (!cover("/tmp", tmp) || !cover("/var/tmp", var_tmp) || !cover_local_places(covered) ||
       mount(nullptr, "/", nullptr, MS_REC | MS_SHARED, nullptr) != 0)
     return tl::unexpected(errno);
   return locks;

@@ -28,6 +28,7 @@ inline constexpr OwnFolder own_shared_memory{"/dev/shm", ties::shared_memory},
 
 // For a new agent that is still root. Takes it into a mount namespace of its own, whose later copies share
 // all their mounts with it. `farm_tmp` is from mount_farm_tmp. Gives the locks that the agent must keep.
-OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view cluster, JobId job);
+OrErrno<std::vector<os::Fd>> enter_job_view(int farm_tmp, std::string_view cluster, JobId job,
+                                            const std::vector<std::string>& covered);
 
 }  // namespace vproc::spawner

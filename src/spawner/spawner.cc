@@ -80,7 +80,8 @@ bool has_lease() {
   constexpr std::size_t inodes_in_a_parcel = 1024;
   os::close_all_but({socket.get()});
   std::set<std::uint64_t> watched = os::find_close_watches();
-  while (!watched.empty()) {
+  for (bool is_last = false; !is_last;) {
+    is_last = watched.empty();
     std::vector<std::uint64_t> some;
     while (!watched.empty() && some.size() < inodes_in_a_parcel)
       some.push_back(watched.extract(watched.begin()).value());
@@ -94,7 +95,7 @@ bool has_lease() {
 OrErrno<std::vector<os::Fd>> take_view(const StartAgent& order, os::Fd socket) {
   const os::Fd farm_tmp(farm_tmp_fd);
   if (!socket) return {};
-  auto locks = enter_job_view(farm_tmp.get(), order.cluster, order.job.id);
+  auto locks = enter_job_view(farm_tmp.get(), order.cluster, order.job.id, order.covered);
   if (locks && JobMounts::hand_in(socket)) return locks;
   const int error = locks ? errno : locks.error();
   fmt::print(stderr, "vpd: cannot give job {} its mounts: {}\n", order.job.id.number, describe_errno(error));

@@ -1,4 +1,4 @@
-// The spawner: the only code that needs root. It starts each agent as its job's user, and holds the fence.
+// The spawner: it needs root, starts each agent as its job's user, and holds the fence.
 // It has one thread, touches no user's file, and takes nothing from an agent but one small request.
 // docs/internals/agents.md has the design, and agent/orders.h all that is said to it.
 #pragma once

@@ -143,6 +143,7 @@ void get(protozero::pbf_reader& in, T& value) {
     require(in.wire_type() == Kind::length_delimited);
     value = in.get_bytes();
   } else if constexpr (Optional<T>) {
+    if (value) return get(in, *value);  // It holds a collection.
     value = take<std::remove_reference_t<decltype(*value)>>(in);
   } else if constexpr (Guarded<T>) {
     value.add(take<std::remove_cvref_t<decltype(value.all().front())>>(in));

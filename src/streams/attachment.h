@@ -42,10 +42,10 @@ struct StreamHooks {
   std::function<bool(const Vproc&)> take_last_pipes = [](const Vproc&) { return false; };
   // Finds out whether real programs have the ends of the kernel pipe behind that descriptor of the job's
   // agent. It may answer at once, or never.
-  using PipeUsers = std::function<void(bool has_reader, bool has_writer)>;
-  std::function<void(JobId, int descriptor, PipeUsers)> find_pipe_users;
-  // The same for a regular file, whose other openings do not count.
-  std::function<void(JobId, int descriptor, PipeUsers)> find_users_of_opening;
+  struct PipeUsers {
+    bool has_reader = false, has_writer = false, has_reader_with_children = false;
+  };
+  std::function<void(JobId, int descriptor, std::function<void(PipeUsers)>)> find_pipe_users;
   // Has that agent hold up its programs' writes to such a pipe, while it is among
   // Streams::read_ends_in_doubt.
   std::function<void(JobId, int descriptor)> doubt_pipe = [](JobId, int) {};
@@ -58,6 +58,8 @@ struct StreamHooks {
   // Calls `then`, perhaps at once, only if no real program that has moved away still has streams here.
   std::function<void(JobId, const std::function<void()>& then)> if_leavers_have_ended =
       [](JobId, const auto& then) { then(); };
+  // A file that the job has open is being offered to another node, which would then write it.
+  std::function<void(JobId)> file_leaving = [](JobId) {};
   // Has the job's agent call Streams::note_unseen_read for each of these of its descriptors: at once, and
   // then before it says anything after a change of the offset. False if the job has no real programs here.
   std::function<bool(JobId, std::vector<int> descriptors)> watch_offsets =

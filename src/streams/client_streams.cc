@@ -419,6 +419,7 @@ class ClientStreams::Home {
 
   // A device that cannot count still has at least a byte if it is ready.
   Answer count_input(Channel channel) {
+    if (channel != Channel::input && devices_.is_pipe(channel)) return {.count = devices_.unread(channel)};
     const Answer ready = await_input(channel);
     if (ready.error != 0) return {.error = ready.error == EAGAIN ? 0 : ready.error};
     const std::size_t typed = devices_.is_terminal(channel) ? typed_.bytes.size() : 0;

@@ -22,7 +22,8 @@ inline constexpr std::string_view output_refused =
 
 // What a node needs to know to start a job with a client's streams.
 struct ClientLayout {
-  enum class Kind : std::uint8_t { pipe, terminal, file, two_way_file, null, closed };
+  // A `result` is a stdout that is a file and no log: it is not appended to, nor is it stderr too.
+  enum class Kind : std::uint8_t { pipe, terminal, file, two_way_file, null, closed, result };
   std::array<Kind, 3> kinds{};                  // Of stdin, stdout and stderr.
   std::array<std::uint64_t, 2> output_files{};  // As Job::clients_files.
   std::array<bool, 2> outputs_may_stall{};

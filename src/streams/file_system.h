@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 #include <tl/expected.hpp>
+#include <tuple>
 #include <variant>
 #include <vector>
 
@@ -45,15 +46,16 @@ struct LogName {
   std::uint64_t inode = 0;
   std::uint64_t mount = 0;  // A digest of the path at which its file system is mounted.
   std::uint64_t birth = 0;  // A digest of the rest of its identity, or 0 if its file system gives none.
-  Exports exports{};
-  auto operator<=>(const LogName&) const = default;
+  std::uint64_t path = 0;   // A digest of the one by which it was first found. It is no part of the name.
+  auto operator<=>(const LogName& other) const {
+    return std::tie(inode, mount, birth) <=> std::tie(other.inode, other.mount, other.birth);
+  }
+  bool operator==(const LogName& other) const { return std::is_eq(*this <=> other); }
 
-  // A file that is reached through two mounts has two names, and its file server has a third for it.
+  // A file that is reached through two mounts has two names.
   bool may_be(const LogName& other) const {
-    const bool is_served =
-        std::ranges::count(exports, other.mount) + std::ranges::count(other.exports, mount) != 0;
     return inode == other.inode && (mount == other.mount || (birth != 0 && birth == other.birth) ||
-                                    (is_served && mount != 0 && other.mount != 0));
+                                    (path != 0 && path == other.path));
   }
 };
 
@@ -136,6 +138,7 @@ struct FileCall {
     may_close_unseen,  // Gives `close_is_watched`, if a watcher would take that for the end of its writing.
     blocking,  // `data` is an encoded Blocking::makes_nonblocking. Gives whether it then is non-blocking.
     pipe_capacity,  // Sets it to `size`, unless that is 0. Gives what it then is, encoded.
+    pipe_room,      // Gives how many more bytes a pipe is sure to take, in whatever pieces, encoded.
   };
   // With these answers, `take_back` has left the file as it was.
   static constexpr std::string_view has_more_in_it = "more";  // Its offset is beyond `size`.

@@ -3,12 +3,12 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "base/errnos.h"
+#include "base/wire.h"
 #include "vproc/ties.h"
 
 namespace vproc::local {
@@ -63,8 +63,15 @@ struct Stamp {
   Purpose purpose = Purpose::comparison;
   // A link that is turned and put back brings back the digest. With this, one of the links follows it.
   bool with_links = false;
+  bool is_of_each = false;  // It gives a digest for each of `files`, or one of these, and passes over FIFOs.
 
   static constexpr char before_links = '+';
+  static constexpr std::string_view missing = "missing", unknown = "unknown";
+  static std::vector<std::string> each_in(std::string_view digest, std::size_t files) {
+    auto each = decode<std::vector<std::string>>(digest).value_or(std::vector<std::string>());
+    each.resize(files, std::string(unknown));
+    return each;
+  }
 };
 inline constexpr int has_no_stamp = ESPIPE;  // It is a FIFO, a socket or a device.
 
@@ -79,36 +86,28 @@ struct MakeReceipt {
   std::string text;  // Whoever makes it again gives the same.
 };
 
-// What is known of who wrote a need's outputs. A file is named by a hash of its inode, size and time.
-struct Provenance {
-  // In order: those that were not its own as its last attempt began. Nothing if any may have been.
-  std::optional<std::vector<std::uint64_t>> foreign;
-  std::string left;  // The digest of them all as that attempt stopped writing. Empty if nobody saw that.
+// A new file beside the receipts. Gives EEXIST if another has made it.
+struct Claim {
+  std::string path;
+  std::string claimant;  // So that it can ask twice. If empty, nobody is to have it.
 };
 
-// A step in the run of a need that has outputs (streams/receipt.h). Reply::digest is an encoded Finding.
-struct StampRun {
-  enum class Step : std::uint8_t {
-    begin,
-    leave,  // Its attempt has ended, or is frozen to be parked.
-    go_on,  // After being parked.
+// A need's VP_CHECKPOINT. The folder above it is that need's alone, and is made and removed with it.
+struct Checkpoint {
+  enum class Place : std::uint8_t {
+    loose,
+    tmpdir,
+    receipts
+  };  // Above those two. The last is made if need be.
+  enum class Step : std::uint8_t { open, open_empty, note_failure, remove };
+  struct Found {  // The first two steps give this, encoded, as Reply::digest.
+    bool holds_work = false;
+    bool follows_failure = false;  // One has been noted since it was last opened.
   };
-  struct Finding {
-    bool may_resume = false;
-    bool has_only_foreign_files_against_it = false;
-    std::optional<Provenance> provenance;
-  };
-  static constexpr std::string_view unfinished = "unfinished";
 
-  std::string path;  // Of its folder of runs. Empty if its job has no attempts.
-  std::string run;
-  bool is_attempt = false;        // Any other run never resumes, and is added only to these:
-  std::set<std::string> writers;  // Each output's folder of them.
-  Stamp outputs;
-  Step step = Step::begin;
-  std::optional<Provenance> known;  // To its `need --retry`.
-  std::uint32_t jobs_attempt = 0;
-  std::vector<std::int64_t> earlier_ends_ms;  // As in Job.
+  std::string path;
+  Place place = Place::loose;
+  Step step = Step::open;
 };
 
 // A file of the user's. It need not exist.
@@ -116,14 +115,33 @@ struct Unlink {
   std::string path;
 };
 
-using Request =
-    std::variant<Look, Follow, TestLock, MakeFolder, Remove, Stamp, MakeReceipt, StampRun, Unlink>;
+// A folder, with those above it, as by `mkdir -p`.
+struct ProvideFolder {
+  std::string path;
+  std::uint32_t umask = 0;
+};
+
+// Adds to a file, and syncs it. Its folder is inside that of the receipts, and both are made if need be.
+struct AppendToLog {
+  std::string path;  // Of the folder.
+  std::string file, text;
+};
+
+// Gives Reply::contents, of each file in such a folder by the order of their names, or EFBIG.
+struct ReadLog {
+  std::string path;
+  std::uint64_t most = 0;  // Bytes in all.
+};
+
+using Request = std::variant<Look, Follow, TestLock, MakeFolder, Remove, Stamp, MakeReceipt, Claim,
+                             Checkpoint, Unlink, ProvideFolder, AppendToLog, ReadLog>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.
   std::vector<std::string> paths;
   std::uint64_t inode = 0;
   std::string digest;
+  std::vector<std::string> contents;
 };
 
 }  // namespace vproc::local

@@ -9,9 +9,6 @@ namespace vproc::streams {
 // The `size` of a FileCall that has a file described only so that it can be locked.
 inline constexpr std::uint64_t described_for_lock = 1;
 
-// The Request::family of a call on a FIFO by a process that is under no need, and so in no attempt.
-inline constexpr std::uint32_t outside_needs = UINT32_MAX;
-
 // The Provenance::device, and then the path, of a socket for which a proxy can stand.
 inline constexpr std::string_view paired_socket = "a socket pair";
 

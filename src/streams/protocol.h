@@ -49,10 +49,6 @@ struct Use {
   // For a file with a home: the last `run` of those bytes were all of one Request::family.
   std::uint32_t family = 0;
   std::uint64_t run = 0;
-  // Of the seeks in such a file: how far those with SEEK_CUR have gone in all, and how many others there
-  // were.
-  std::int64_t stepped = 0;
-  std::uint64_t jumps = 0;
 };
 
 struct RequestName {
@@ -147,6 +143,7 @@ struct Credit {
   std::uint32_t bytes = 0;  // How much may be written behind and not yet be acknowledged.
   bool is_closed = false;   // A write of the client's has failed, so there will never be any credit again.
   std::uint32_t bulk_bytes = 0;  // From a client: in place of `bytes`, for real programs that write much.
+  bool is_exact = false;         // It is the room in a kernel's pipe, so no byte more may be written behind.
 };
 
 using Operation =

@@ -5,6 +5,7 @@
 
 #include "base/invariant.h"
 #include "streams/holder/calls.h"
+#include "streams/holder/first_reads.h"
 #include "streams/holder/intakes.h"
 #include "streams/holder/left_copies.h"
 #include "streams/holder/locked_logs.h"
@@ -49,8 +50,7 @@ struct Streams::Parts {
         client_appends(timers, post, files, logs, holdings, descriptions,
                        [this](JobId job) { return clients.find_job(job); }),
         gateway(roster, timers, post, barrier, client_appends, hooks),
-        far_stamps(roster, timers, post, files),
-        calls(timers, files, descriptions, holdings, clients, deferral, far_stamps,
+        calls(timers, core, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
         locked_logs(timers, files, homes, logs, holdings, descriptions,
                     [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
@@ -88,10 +88,6 @@ struct Streams::Parts {
       if (eldest == nullptr) return caller.number;
       const Tenancy* tenancy = Kernel::tenancy_of(*eldest);  // It may be an orphan.
       return tenancy != nullptr && tenancy->asker != 0 ? tenancy->asker : eldest->pid().number;
-    };
-    holdings.is_outside_needs = [&core](Pid caller) {
-      const Vproc* process = core.find(caller);
-      return process != nullptr && Kernel::tenancy_of(*process) == nullptr;
     };
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
@@ -181,7 +177,6 @@ struct Streams::Parts {
   Descriptions descriptions;
   ClientAppends client_appends;
   Gateway gateway;
-  FarStamps far_stamps;
   Calls calls;
   LockedLogs locked_logs;
   Strays strays;
@@ -231,10 +226,10 @@ std::optional<IoResult> Streams::poll(Io& io, Vproc& self) {
   return std::move(std::exchange(io.call_, nullptr)->result);
 }
 
-Io Streams::stamp_on(NodeId node, const local::StampRun& request) {
-  Io io = Io::stamp(request);
-  std::get<PathOperation>(io.call_->task.what).size = number_of(node);
-  return io;
+std::uint64_t Streams::input_number(const Stream& stream) { return streams::input_number(stream); }
+
+bool Streams::may_take_input(Vproc& self, const Stream& stream) {
+  return streams::may_take_input(parts_->kernel, self, stream);
 }
 
 bool Streams::holds_up_exit(Vproc& self) { return parts_->kernel.debt_holds_up_exit(self); }
@@ -257,11 +252,16 @@ Stream Streams::terminal() {
 
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
-Stream Streams::withheld_input(const Stream& input) {
+Stream Streams::withheld_input(const Stream& input, bool is_commands_own) {
   if (input == nullptr) return parts_->descriptions.missing_input();
   if (input->kind() == Description::Kind::withheld) return input;
   const bool is_clients_pipe = channel_of(input) == Channel::input && S_ISFIFO(type_of(input));
-  return parts_->descriptions.withheld_input(is_clients_pipe ? channel_of(input) : std::nullopt);
+  return parts_->descriptions.withheld_input(is_clients_pipe ? channel_of(input) : std::nullopt,
+                                             is_commands_own);
+}
+
+bool Streams::may_be_list(const Stream& stream) {
+  return stream->kind() == Description::Kind::withheld && !as_plain(*stream)->fields.is_commands_own;
 }
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance) {
@@ -278,6 +278,14 @@ Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags, Pro
 void Streams::seek_keeper(const Job& job, const LogName& log, std::function<void(bool)> done) {
   if (parts_->logs.may_be_clients(job, log)) return done(false);
   parts_->logs.seek_for_program(log, job.id, std::move(done));
+}
+
+// It is sought for no job, since one that borrows a log has it for as long as it has programs here.
+void Streams::hold_log(Job job, const LogName& log, std::function<void(std::shared_ptr<void>)> done) {
+  job.id = {};
+  seek_keeper(job, log, [this, log, done = std::move(done)](bool is_here) {
+    done(is_here ? parts_->logs.use_of(log) : nullptr);
+  });
 }
 
 bool Streams::are_machines_apart() const { return parts_->logs.are_machines_apart(); }
@@ -318,6 +326,8 @@ std::vector<int> Streams::kernel_descriptors(JobId job) const {
   return parts_->descriptions.kernel_descriptors(job);
 }
 
+std::vector<NodeId> Streams::homes_of_files(JobId job) const { return parts_->holdings.homes_of_files(job); }
+
 void Streams::owe_inflows(JobId job) { parts_->homes.owe_inflows(job); }
 
 std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
@@ -327,10 +337,6 @@ std::vector<int> Streams::read_ends_in_doubt(JobId job) const {
 std::optional<ClientsOutput> Streams::offered_output(JobId job, const Stream& stream) const {
   const std::optional<Channel> channel = channel_of(stream);
   return channel ? parts_->gateway.offered_output(job, *channel) : std::nullopt;
-}
-
-void Streams::summon(const Stream& file) {
-  if (home_of_file(file) != no_node) parts_->sole_holders.summon(static_cast<const Holding&>(*file));
 }
 
 bool Streams::fetch_own_files(std::span<const Stream> streams, bool is_frame) {
@@ -418,14 +424,11 @@ Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_v
     use.is_blind |= node == unknown_holder;
     if (node == unknown_holder) continue;
     all += count - before[node];
-    if (node != parts_->roster.self())
-      (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
+    if (node != parts_->roster.self() && !parts_->roster.is_alive(node)) use.by_dead += count - before[node];
   }
   use.by_all = all;
   // A client knows only the nodes.
   use.is_shared = after.run == 0 ? all != use.by_dead : after.family != family || after.run < all;
-  if (after.run != 0 && after.jumps == first.jumps && !use.is_blind)
-    use.advance = static_cast<std::int64_t>(all + after.stepped - first.stepped);
   return use;
 }
 
@@ -445,6 +448,11 @@ std::uint32_t Streams::credit_for_programs(JobId job, const Stream& stream) {
   auto& holding = static_cast<Holding&>(*stream);
   holding.window = largest_window;
   return parts_->holdings.credit_left(holding);
+}
+
+bool Streams::is_credit_exact(const Stream& stream) const {
+  return stream != nullptr && stream->kind() == Description::Kind::pipe &&
+         static_cast<const Holding&>(*stream).is_credit_exact;
 }
 
 std::uint32_t Streams::type_of(const Stream& stream) const {

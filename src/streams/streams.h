@@ -50,16 +50,22 @@ class Streams {
   Stream terminal();       // The controlling terminal of its holder's job.
   Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
   // In place of a stdin that `need -o` has taken away. A process that reads it is ended, and its need fails,
-  // unless `input` is a pipe of the client's and has nothing more.
-  Stream withheld_input(const Stream& input);
+  // unless `input` is a pipe of the client's and has nothing more. If `input` may be a list from which a loop
+  // has read, and not the command's own, a look for a key is only interrupted.
+  Stream withheld_input(const Stream& input, bool is_commands_own = false);
+  static bool may_be_list(const Stream& stream);  // False unless it is withheld.
   // A file that is already open on this node, which becomes its home. With O_APPEND it goes to its keeper.
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags, Provenance provenance = {});
   // Why a process with these descriptors must stay on this node, if it must: see Provenance.
   static std::optional<std::string> obstacle_in(const Descriptors& descriptors);
-  static NodeId home_of_pipe(const Stream& stream);  // no_node unless it is a pipe that has not been lost.
+  static NodeId home_of_pipe(const Stream& stream);     // no_node unless it is a pipe that has not been lost.
+  std::vector<NodeId> homes_of_files(JobId job) const;  // Of those that the job's processes here have open.
   // For a shared file that a real program here has opened for appending. If its keeper is this node, it stays
   // so while the job has real programs here.
   void seek_keeper(const Job& job, const LogName& log, std::function<void(bool is_here)> done);
+  // The same for a kept frame. This node stays the keeper while the result is held, which is null if it is
+  // not.
+  void hold_log(Job job, const LogName& log, std::function<void(std::shared_ptr<void>)> done);
   // Whether the cluster may have more than one machine. Only then do logs have keepers.
   bool are_machines_apart() const;
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
@@ -68,8 +74,9 @@ class Streams {
   static bool is_clients_stderr(const Stream& stream);             // Or a new opening of that.
   // Ends as a write whose result was `unconfirmed` would have, had it waited.
   Io confirm_output(Channel channel);
-  // As Io::stamp, but that node looks. See FarStamps.
-  static Io stamp_on(NodeId node, const local::StampRun& request);
+  // For an attempt's inherited inputs: see streams/holder/first_reads.h. `poll` heeds that by itself.
+  static std::uint64_t input_number(const Stream& stream);
+  bool may_take_input(Vproc& self, const Stream& stream);
 
   // For real programs. The descriptor, in the job's agent, of a stream whose home is this node, or -1.
   int kernel_descriptor(JobId job, const Stream& stream) const;
@@ -96,7 +103,6 @@ class Streams {
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
   std::optional<ClientsOutput> offered_output(JobId job,
                                               const Stream& stream) const;  // See Attachment::offer.
-  void summon(const Stream& file);                                          // As SoleHolders::summon.
   // Call before a real program starts. If false, call again in a moment: a file that it alone is
   // to write may be on its way here.
   bool fetch_own_files(std::span<const Stream> streams, bool is_frame);
@@ -120,6 +126,7 @@ class Streams {
   // How much more may be written behind now. From the first such question on, each answer on that stream
   // brings credit that lasts 50 ms: with none, make an Io::await or an ordinary write.
   std::uint32_t credit_for_programs(JobId job, const Stream& stream);
+  bool is_credit_exact(const Stream& stream) const;  // See Credit.
   // Null if `stream` is no pipe's read end, or is in use just now.
   std::shared_ptr<Intake> take_ahead(JobId job, const Stream& stream, Intake::Reach reach,
                                      Intake::Hooks hooks);
@@ -144,13 +151,10 @@ class Streams {
   // What other nodes have done to a stream between two results of Io::mark. It is not 0 if they have read,
   // and counts the bytes that they have written to a file.
   struct UseBetween {
-    std::uint64_t by_dead = 0, by_living = 0;
+    std::uint64_t by_dead = 0;
     std::uint64_t by_all = 0;  // This node too.
     bool is_blind = false;     // A real program has been lent its kernel descriptor, and may have done more.
     bool is_shared = false;    // Not all of it was the doing of the process `family` and its descendants.
-    // For a file with a home: how far the calls that were counted can have moved its offset, if that is
-    // known.
-    std::optional<std::int64_t> advance;
   };
   UseBetween use_between(std::string_view earlier, std::string_view later, std::uint32_t family) const;
 

@@ -23,9 +23,7 @@ bool is_in_shared_memory(const Thing& thing) {
   return thing.kind == Kind::file && thing.name.starts_with(fmt::format("{}/", shared_memory));
 }
 
-bool draws_parent(const Thing& thing) {
-  return thing.kind > Kind::port || (thing.kind == Kind::file && !is_in_shared_memory(thing));
-}
+bool draws_parent(const Thing& thing) { return thing.kind > Kind::port; }
 
 const Thing* first_of(const Things& things, bool (*is_wanted)(const Thing&)) {
   const auto found = std::ranges::find_if(things, is_wanted, &Things::value_type::first);
@@ -96,7 +94,7 @@ void Legacy::fetch_parent() {
              "its parent could not go there: " + (moved ? "it keeps being moved" : moved.error().reason));
   };
   poll_.set(fetch_poll);
-  kernel_.migrate(job_.uid, parent_, roster_.here(), lifetime_.guard(answered));
+  kernel_.send_to_thing(parent_, roster_.here(), lifetime_.guard(answered));
 }
 
 // A real program's move waits out its grace, which it needs for collecting this child.

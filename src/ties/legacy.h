@@ -1,8 +1,8 @@
 // Finds an heir for the things that one ended process has left on this machine. Nothing is ever copied.
 //
-// A parent on this machine takes on the ties. One that is elsewhere is moved here if the things are data:
-// files in a local place, or System V objects. Files in /dev/shm pass instead to another process of the job
-// on this machine. Data with no heir is named in a notice, which keeps the job from ending with status 0.
+// A parent on this machine takes on the ties. One that is elsewhere is moved here if the things are System V
+// objects. Files in /dev/shm pass instead to another process of the job on this machine. Either kind is named
+// in a notice if it has no heir, which keeps the job from ending with status 0.
 #pragma once
 
 #include <set>

@@ -6,13 +6,26 @@ namespace vproc::ties {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
-constexpr std::ptrdiff_t most_names_of_files = 3 << 12;  // Of a job, on one node. A file has two or three.
+constexpr std::ptrdiff_t most_names_of_files = 3 << 12;  // Of a job, on one node. A file has two.
 constexpr std::size_t bytes_per_announcement = 512;      // Besides its name, here and at the registrar.
 
 // The user chooses the names, so only their hashes are kept.
 Thing mapped_file(const std::string& name) {
-  return {Thing::Kind::file, std::to_string(std::hash<std::string>()(name))};
+  const bool is_number = name.starts_with(FileNumber::sigil);
+  return {Thing::Kind::file, is_number ? name : std::to_string(std::hash<std::string>()(name))};
 }
+
+// What the names of mapped files with that one's inode begin with. Empty unless it is known by its number.
+std::string inode_in(const Thing& file) {
+  const bool is_numbered = file.kind == Thing::Kind::file && file.name.starts_with(FileNumber::sigil);
+  return is_numbered ? file.name.substr(0, file.name.find(':') + 1) : "";
+}
+
+bool is_on_own_disk(const Thing& file) {
+  return !inode_in(file).empty() && file.name == inode_in(file) + '0';
+}
+
+Thing name_in_shared_memory(const std::string& path) { return {Thing::Kind::semaphore, path}; }
 
 }  // namespace
 
@@ -95,14 +108,17 @@ NodeId Listeners::registrar_of(const Key& key) const {
 }
 
 void Listeners::announce(const Vproc& process, const Thing& address, std::function<void()> done) {
-  const Key key = key_of(process.job().id, address);
+  announce(key_of(process.job().id, address), process.memory(), std::move(done));
+}
+
+void Listeners::announce(const Key& key, MemoryAccount& payer, std::function<void()> done) {
   const auto [entry, is_new] = ours_.try_emplace(key);
   Announcement& announcement = entry->second;
   if (announcement.is_listed) return done();
   announcement.waiters.push_back(std::move(done));
   if (!is_new) return;
   ++unlisted_;
-  announcement.charge = Charge(&process.memory(), bytes_per_announcement + 2 * address.name.size());
+  announcement.charge = Charge(&payer, bytes_per_announcement + 2 * key.second.name.size());
   post_.send(registrar_of(key), Listen{roster_.view().number, key});
   sweep_timer_.set_within(sweep_interval);
 }
@@ -156,6 +172,17 @@ bool Listeners::gather(const Vproc& process, const std::string& file, std::funct
   return true;
 }
 
+void Listeners::claim_name(const Vproc& maker, const std::string& path, std::function<void(NodeId)> done) {
+  const Key key{maker.job().id, name_in_shared_memory(path)};
+  if (ours_.contains(key)) return done(no_node);
+  meet(key.first, key.second, /*settles_here=*/true,
+       [this, key, done = std::move(done), payer = MemoryAccount::Ptr(&maker.memory())](NodeId node) {
+         if (roster_.is_up(node) && !roster_.is_on_this_machine(node)) return done(node);
+         announce(key, *payer, [] {});
+         done(no_node);
+       });
+}
+
 auto Listeners::files_of(JobId job) -> std::ranges::subrange<std::map<Key, Announcement>::iterator> {
   return {ours_.lower_bound({job, {Thing::Kind::file}}), ours_.lower_bound({job, {Thing::Kind::fifo}})};
 }
@@ -200,17 +227,37 @@ void Listeners::on(Incarnation asker, const Verify& question) {
   post_.send(asker, Found{question.view, question.token, no_node, false});
 }
 
+// One that has died may still be sending its pages.
 void Listeners::forget_ended_sharers(Announcement& announcement) const {
   std::erase_if(announcement.sharers, [this](Pid sharer) {
     const Vproc* process = kernel_.find(sharer);
-    return process == nullptr || (process->must_yield() && !Kernel::is_stopped(*process));
+    return process == nullptr || Kernel::has_finished(*process);
   });
+}
+
+// A worker may serve a mount that the farm ignores. Its clients see the inode that a file has on its own
+// disk. Two machines' own disks share no file, whatever their inodes.
+NodeId Listeners::find_served_twin(const Key& key, NodeId asker) const {
+  const auto& [job, file] = key;
+  const std::string inode = inode_in(file);
+  if (inode.empty()) return no_node;
+  for (auto entry = table_.lower_bound({job, {file.kind, inode}});
+       entry != table_.end() && entry->first.first == job && inode_in(entry->first.second) == inode;
+       ++entry) {
+    if (is_on_own_disk(entry->first.second) == is_on_own_disk(file)) continue;
+    for (const NodeId node : entry->second) {
+      if (roster_.find(node)->machine != roster_.find(asker)->machine) return node;
+    }
+  }
+  return no_node;
 }
 
 void Listeners::answer(Incarnation asker, const Find& question) {
   if (!is_current(question.view)) return;
+  if (const NodeId twin = find_served_twin(question.key, asker.node); twin != no_node)
+    return post_.send(asker, Found{question.view, question.token, twin});
   const auto entry = table_.find(question.key);
-  if (entry == table_.end()) {
+  if (entry == table_.end() || is_on_own_disk(question.key.second)) {
     const JobId job = question.key.first;
     if (!registrars_.has_all_entries_for(job))
       return registrars_.await_all_entries_for(job, [this, asker, question] { answer(asker, question); });
@@ -257,6 +304,11 @@ void Listeners::withdraw_unused() {
     const Ties* ties = Kernel::ties_of(*process);
     if (ties == nullptr || ties->things() == nullptr || !seen.insert(ties->things().get()).second) continue;
     const Things& things = *ties->things();
+    for (auto entry = things.lower_bound({Thing::Kind::file, std::string(shared_memory)});
+         entry != things.end() && entry->first.kind == Thing::Kind::file &&
+         entry->first.name.starts_with(shared_memory);
+         ++entry)
+      used.emplace(process->job().id, name_in_shared_memory(entry->first.name));
     for (auto entry = things.lower_bound({Thing::Kind::fifo}); entry != things.end(); ++entry)
       used.insert(key_of(process->job().id, entry->first));
   }

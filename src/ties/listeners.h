@@ -31,6 +31,9 @@ class Listeners {
   // living process of its job does that. With no_node, the file is listed while the process is here. False if
   // the job may have no more listed, and then `done` is not called.
   bool gather(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
+  // For a name that has been made in /dev/shm. Gives a node of another machine where the job has that too.
+  // With no_node, it is listed while a process here is tied to it.
+  void claim_name(const Vproc& maker, const std::string& path, std::function<void(NodeId)> done);
   void inherit_files(const Vproc& parent, Pid child);
   void unmap_file(const Vproc& process, const std::string& file);
   void unmap_files(const Vproc& process);
@@ -59,6 +62,7 @@ class Listeners {
   };
 
   Key key_of(JobId job, const Thing& address) const;
+  void announce(const Key& key, MemoryAccount& payer, std::function<void()> done);
   NodeId registrar_of(const Key& key) const;
   bool is_current(ViewNumber view) const { return view == roster_.view().number; }
   std::ranges::subrange<std::map<Key, Announcement>::iterator> files_of(JobId job);
@@ -67,6 +71,7 @@ class Listeners {
   void on(Incarnation asker, const Verify& question);
   void ask(std::uint64_t token);
   void forget_ended_sharers(Announcement& announcement) const;
+  NodeId find_served_twin(const Key& key, NodeId asker) const;
   void answer(Incarnation asker, const Find& question);
   void start_view(const ViewChange& change);
   void finish_recovery();

@@ -6,7 +6,6 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
-#include "ties/disk_names.h"
 
 namespace vproc::ties {
 namespace {
@@ -23,10 +22,6 @@ constexpr std::size_t most_text_searched = 4 << 20;  // For the names of sockets
 bool is_tied_to(const Vproc& process, const Thing& thing) {
   const Ties* ties = Kernel::ties_of(process);
   return ties != nullptr && ties->things() != nullptr && ties->things()->contains(thing);
-}
-
-std::vector<std::string> numbers_of(const Sought& sought) {
-  return sought.file ? sought.file->names() : std::vector<std::string>();
 }
 
 std::size_t bytes_in(const std::vector<std::string>& words) {
@@ -72,13 +67,15 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       registrars_(roster, barrier.musters()),
       listeners_(roster, timers, post, barrier, kernel, registrars_, places_),
       locks_(roster, timers, post, barrier, kernel, registrars_, files),
-      twice_mapped_(timers, kernel, files) {
+      twice_mapped_(timers, kernel, files),
+      shm_locks_(roster, timers, kernel, files, listeners_),
+      homeward_(roster, timers, kernel, places_, std::bind_front(&Locality::travel, this)) {
   kernel.hooks().ties = this;
 }
 
 std::size_t Locality::size() const {
-  return checks_.size() + listeners_.size() + locks_.size() + twice_mapped_.size() + legacies_.size() +
-         meeting_.size();
+  return checks_.size() + listeners_.size() + locks_.size() + twice_mapped_.size() + shm_locks_.size() +
+         legacies_.size() + meeting_.size() + homeward_.size();
 }
 
 void Locality::note(Vproc& process, TieNews news) {
@@ -93,7 +90,12 @@ void Locality::on(Vproc& process, Surroundings now) {
 
 void Locality::on(Vproc& process, const Made& made) {
   if (made.thing.name.size() > longest_name) return;
+  if (made.thing.kind == Kind::file && places_.is_at_home(made.thing.name))
+    return homeward_.on_written(process.job().id);
   Kernel::change_ties(process).add(made.thing, {.use = Use::made, .owner = process.pid()}, process.memory());
+  if (places_.has_farms_tmp && made.thing.kind == Kind::file &&
+      folder_of(made.thing.name).starts_with(shared_memory))
+    shm_locks_.on_made(process, made.thing.name);
   sweep_if_grown(process);
   watch();
 }
@@ -226,15 +228,15 @@ void Locality::stay_with(Pid pid, const Thing& fifo, bool is_announced) {
   process->wake();
 }
 
-// To the machine of `to`, which is up. A need waits for room there.
+// To the machine of `to`, which is up. A need waits for room there, unless it is being drained.
 void Locality::send(Vproc& process, NodeId to, std::function<void(const MoveResult&)> done) {
   RARE("ties: a process goes to a thing");
   const std::string& machine = roster_.find(to)->machine;
   const NodeId neighbour =
       roster_.accepts_work(to) ? no_node : roster_.peer_on(machine, process.pid().number);
-  if (Kernel::tenancy_of(process) == nullptr)
-    return kernel_.migrate(process.job().uid, process.pid(), neighbour != no_node ? neighbour : to,
-                           lifetime_.guard(done));
+  // The matcher cannot tell a closed node from a sealed neighbour, so a need asks for that very node.
+  if (Kernel::tenancy_of(process) == nullptr || (neighbour == no_node && roster_.is_draining(to)))
+    return kernel_.send_to_thing(process.pid(), neighbour != no_node ? neighbour : to, lifetime_.guard(done));
   const auto answered = [done = std::move(done)](const std::optional<MoveResult>& moved) {
     done(moved.value_or(tl::unexpected(MoveError{Error::unavailable, "its need is moving already"})));
   };
@@ -276,26 +278,23 @@ bool Locality::place_late(const Vproc& process) {
 void Locality::seek(Vproc& process, const Sought& sought, OnSought done) {
   if (sought.thing.name.size() > longest_name) return done({});
   if (sought.aim == Sought::Aim::connect) return connect(process, sought, done);
-  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, names_of_mapping(sought), done);
-  if (sought.aim == Sought::Aim::stream_unlock) {
-    locks_.tried(process, {sought.thing.name});
-    return done({});
-  }
+  if (sought.aim == Sought::Aim::map) return join_mappers(process, sought, sought.names(), done);
+  if (sought.aim == Sought::Aim::stream_lock || sought.aim == Sought::Aim::stream_unlock)
+    return locks_.seek_stream(process, sought, done);
   if (sought.aim != Sought::Aim::listen) return claim_lock(process, sought, done);
   on(process, Made{sought.thing});
   if (!is_tied_to(process, sought.thing)) return done({});
   const WaitGroup listed([done = std::move(done)] { done({}); });
   listeners_.announce(process, sought.thing, listed.add());
-  for (const std::string& name : numbers_of(sought))
-    listeners_.announce(process, {Kind::socket, name}, listed.add());
+  if (sought.file) listeners_.announce(process, {Kind::socket, sought.file->name()}, listed.add());
   listed.close();
 }
 
-void Locality::find_listener(JobId job, const Thing& address, std::vector<std::string> numbers,
+void Locality::find_listener(JobId job, const Thing& address, std::optional<FileNumber> file,
                              const std::function<void(NodeId)>& done) {
-  listeners_.find(job, address, [=, this, numbers = std::move(numbers)](NodeId listener) {
-    if (listener != no_node || numbers.empty()) return done(listener);
-    find_listener(job, {Kind::socket, numbers.front()}, {numbers.begin() + 1, numbers.end()}, done);
+  listeners_.find(job, address, [=, this](NodeId listener) {
+    if (listener != no_node || !file) return done(listener);
+    listeners_.find(job, {Kind::socket, file->name()}, done);
   });
 }
 
@@ -304,25 +303,23 @@ void Locality::connect(const Vproc& process, const Sought& sought, const OnSough
   const Thing address = sought.thing;
   if (const auto trip = trips_.find(process.pid()); trip != trips_.end() && !trip->second.refusal)
     return done(Error::interrupted);
-  find_listener(
-      process.job().id, address, numbers_of(sought), [=, this, pid = process.pid()](NodeId listener) {
-        Vproc* caller = kernel_.find(pid);
-        if (caller == nullptr || !roster_.is_up(listener)) return done({});
-        const std::string& machine = roster_.find(listener)->machine;
-        if (address.kind == Kind::port) {
-          tell(*caller, fmt::format("a connection to port {} of localhost was refused on machine {}; the job "
-                                    "listens there on machine {}",
-                                    address.name, roster_.machine(), machine));
-          return done({});
-        }
-        const std::optional<std::string> refusal = travel(*caller, listener);
-        if (!refusal) return done(Error::interrupted);
-        tell(*caller,
-             fmt::format("a process could not connect to {}, which is on machine {}, since it could not "
-                         "go there: {}",
-                         address.name, machine, *refusal));
-        done(Error::refused);
-      });
+  find_listener(process.job().id, address, sought.file, [=, this, pid = process.pid()](NodeId listener) {
+    Vproc* caller = kernel_.find(pid);
+    if (caller == nullptr || !roster_.is_up(listener)) return done({});
+    const std::string& machine = roster_.find(listener)->machine;
+    if (address.kind == Kind::port) {
+      tell(*caller, fmt::format("a connection to port {} of localhost was refused on machine {}; the job "
+                                "listens there on machine {}",
+                                address.name, roster_.machine(), machine));
+      return done({});
+    }
+    const std::optional<std::string> refusal = travel(*caller, listener);
+    if (!refusal) return done(Error::interrupted);
+    tell(*caller, fmt::format("a process could not connect to {}, which is on machine {}, since it could not "
+                              "go there: {}",
+                              address.name, machine, *refusal));
+    done(Error::refused);
+  });
 }
 
 // Each machine writes whole pages back, over what the others have written there.
@@ -331,10 +328,11 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
   const JobId job = process.job().id;
   const auto found = [=, this, pid = process.pid()](NodeId other) {
     Vproc* caller = kernel_.find(pid);
-    // Its numbers come first, since its path may be listed for another file.
-    if (caller != nullptr && other == no_node && names.size() > 1)
+    // Its number comes first, since its path may be listed for another file.
+    const bool is_on_own_disk = sought.file && sought.file->mount == 0;  // Its path means nothing elsewhere.
+    if (caller != nullptr && other == no_node && names.size() > 1 && !is_on_own_disk)
       return join_mappers(*caller, sought, {names.begin(), names.end() - 1}, done);
-    if (caller == nullptr || other == no_node || is_disk_name(names.back())) return done({});
+    if (caller == nullptr || other == no_node) return done({});
     const std::string& path = names.front();
     const auto let_map = [&] {
       twice_mapped_.watch(*caller, path, /*is_same_file=*/names.size() > 1, [done] { done({}); });
@@ -344,10 +342,12 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
         sought.cannot_move ? "it has locked the file" : travel(*caller, other);
     if (!refusal) return done(Error::interrupted);
     if (!sought.cannot_move) return let_map();
-    kernel_.add_notice(job,
-                       {fmt::format("a process could not map {} for writing, as its job does on node {}, "
-                                    "since it could not go there: {}",
-                                    path, number_of(other), *refusal)});
+    // A database that only reads through its mapping does without one.
+    kernel_.add_notice(
+        job, {.text = fmt::format("a process could not map {} for writing, as its job does on node {}, "
+                                  "since it could not go there: {}",
+                                  path, number_of(other), *refusal),
+              .forbids_success = !sought.only_reads});
     done(Error::refused);
   };
   if (listeners_.gather(process, names.back(), found)) return;
@@ -356,10 +356,9 @@ void Locality::join_mappers(const Vproc& process, const Sought& sought, std::vec
 }
 
 void Locality::claim_lock(const Vproc& process, const Sought& sought, const OnSought& done) {
-  const Locks::Mode mode = sought.aim == Sought::Aim::database      ? Locks::Mode::database
-                           : sought.aim == Sought::Aim::stream_lock ? Locks::Mode::stream
-                           : sought.aim == Sought::Aim::write_lock  ? Locks::Mode::write
-                                                                    : Locks::Mode::read;
+  const Locks::Mode mode = sought.aim == Sought::Aim::database     ? Locks::Mode::database
+                           : sought.aim == Sought::Aim::write_lock ? Locks::Mode::write
+                                                                   : Locks::Mode::read;
   locks_.claim(process, sought, mode, [=, this, pid = process.pid()](NodeId holder) {
     Vproc* caller = kernel_.find(pid);
     if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);

@@ -3,10 +3,12 @@
 #pragma once
 
 #include "ties/checks.h"
+#include "ties/homeward.h"
 #include "ties/legacy.h"
 #include "ties/listeners.h"
 #include "ties/locks.h"
 #include "ties/places.h"
+#include "ties/shm_locks.h"
 #include "ties/twice_mapped.h"
 
 namespace vproc::ties {
@@ -18,6 +20,7 @@ class Locality final : public TieKeeper {
            Places places);
 
   const Places& places() const { return places_; }
+  Homeward& homeward() { return homeward_; }
 
   // Places a child that began beside its parent. True if it is being sent away; it is woken afterwards.
   bool place_late(const Vproc& process);
@@ -56,11 +59,12 @@ class Locality final : public TieKeeper {
   void on(Vproc& process, const SharedMappings& shared);
   void on(Vproc& process, const Unmapped& file) { listeners_.unmap_file(process, file.name); }
   void on(Vproc& process, const LetGoOfFile& file) { twice_mapped_.note(process.pid(), file); }
+  void on(Vproc& process, NeedsHome /*news*/) { homeward_.send(process); }
   void check_with_shared_memory(Vproc& process, Checks::Purpose purpose, OnChecked done);
   void sweep_if_grown(Vproc& process);
   void meet(Pid pid, JobId job, const Thing& fifo, bool settles_here);
   void stay_with(Pid pid, const Thing& fifo, bool is_announced);
-  void find_listener(JobId job, const Thing& address, std::vector<std::string> numbers,
+  void find_listener(JobId job, const Thing& address, std::optional<FileNumber> file,
                      const std::function<void(NodeId)>& done);
   void connect(const Vproc& process, const Sought& sought, const OnSought& done);
   void join_mappers(const Vproc& process, const Sought& sought, std::vector<std::string> names,
@@ -82,6 +86,8 @@ class Locality final : public TieKeeper {
   Listeners listeners_;
   Locks locks_;
   TwiceMapped twice_mapped_;
+  ShmLocks shm_locks_;
+  Homeward homeward_;
   std::map<Pid, std::unique_ptr<Legacy>> legacies_;
   std::map<Pid, Trip> trips_;
   std::set<Pid> meeting_;  // On their way to a FIFO.

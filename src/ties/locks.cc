@@ -129,9 +129,18 @@ NodeId Locks::registrar_for(const Key& key) const { return registrars_.of_path(k
 
 void Locks::claim(const Vproc& process, const Sought& sought, Mode mode, Done done) {
   std::vector<Key> keys{{sought.thing.name, mode, process.job().id}};
-  for (std::string& name : sought.file ? sought.file->names() : std::vector<std::string>())
-    keys.push_back({std::move(name), mode, process.job().id});
+  if (sought.file) keys.push_back({sought.file->name(), mode, process.job().id});
   claim_all(process, std::move(keys), sought, std::move(done));
+}
+
+void Locks::seek_stream(const Vproc& process, const Sought& sought, const TieKeeper::OnSought& done) {
+  if (sought.aim == Sought::Aim::stream_unlock) {
+    tried(process, {sought.thing.name});
+    return done({});
+  }
+  claim(process, sought, Mode::stream, [done](NodeId holder) {
+    done(holder != no_node ? std::optional(Error::interrupted) : std::nullopt);
+  });
 }
 
 // In order, and all or none.
@@ -187,9 +196,7 @@ void Locks::take(std::uint64_t token) {
 void Locks::tried(const Vproc& process, const TriedLock& lock) {
   for (const Mode mode : modes) {
     if (!drop_taker({lock.path, mode, process.job().id}, process.pid())) continue;
-    if (!lock.file) return;
-    for (const std::string& name : lock.file->names())
-      drop_taker({name, mode, process.job().id}, process.pid());
+    if (lock.file) drop_taker({lock.file->name(), mode, process.job().id}, process.pid());
     return;
   }
 }

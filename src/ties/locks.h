@@ -39,6 +39,8 @@ class Locks {
   // until it has `tried`, or has left this node, unless it `only_asks`.
   void claim(const Vproc& process, const Sought& sought, Mode mode, Done done);
   void tried(const Vproc& process, const TriedLock& lock);
+  void seek_stream(const Vproc& process, const Sought& sought,
+                   const TieKeeper::OnSought& done);  // To lock or unlock.
 
   std::size_t size() const { return ours_.size() + table_.size() + requests_.size() + searches_.size(); }
 

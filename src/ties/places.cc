@@ -36,9 +36,13 @@ std::string normal_path(std::string_view path) {
   return normal.empty() ? "/" : normal;
 }
 
-std::optional<std::string> objection_to_local_place(std::string_view path) {
-  if (path.starts_with('/') && path != "/") return std::nullopt;
-  return "must be the absolute path of a folder below /";
+std::optional<std::string> objection_to_local_place(std::string_view path, std::string_view scratch) {
+  if (!path.starts_with('/') || path == "/") return "must be the absolute path of a folder below /";
+  const std::array everywhere{scratch, jobs_disk, replaced_places[0], replaced_places[1], replaced_places[2]};
+  const auto* held =
+      std::ranges::find_if(everywhere, [&](std::string_view needed) { return is_at_or_below(needed, path); });
+  if (held == everywhere.end()) return std::nullopt;
+  return "would hide " + std::string(*held) + " from jobs on other machines: list the folders beside that";
 }
 
 // Python's multiprocessing needs 32 of the 107 bytes in a socket's path, and a job's own folder takes 20.
@@ -51,6 +55,11 @@ std::optional<std::string> objection_to_scratch(std::string_view path) {
 }
 
 bool may_change_file(int open_flags) { return (open_flags & (O_CREAT | O_TRUNC | O_ACCMODE)) != 0; }
+
+bool is_in_any(std::string_view path, const std::vector<std::string>& folders) {
+  return std::ranges::any_of(folders,
+                             [&](const std::string& folder) { return is_at_or_below(path, folder); });
+}
 
 bool is_replaced(std::string_view path) {
   return std::ranges::any_of(replaced_places, [&](auto place) { return is_at_or_below(path, place); });
@@ -72,8 +81,7 @@ Places Places::of_farm() {
 }
 
 bool Places::is_local(std::string_view path) const {
-  return !is_at_or_below(path, scratch) &&
-         std::ranges::any_of(local, [&](const std::string& place) { return is_at_or_below(path, place); });
+  return !is_at_or_below(path, scratch) && is_in_any(path, local);
 }
 
 std::string Places::outside_jobs(std::string_view path) const {

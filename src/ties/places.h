@@ -31,10 +31,11 @@ bool may_change_file(int open_flags);
 // The patterns are as in the shell. A path matches if any of its names does, or if it begins with a match for
 // a pattern that begins with a slash.
 bool matches_any(std::string_view path, const std::vector<std::string>& patterns);
+bool is_in_any(std::string_view path, const std::vector<std::string>& folders);
 bool is_replaced(std::string_view path);  // Whether it is at or below one of replaced_places.
 
 // What is wrong with a setting's normal path, if anything: the end of a sentence that begins with its name.
-std::optional<std::string> objection_to_local_place(std::string_view path);
+std::optional<std::string> objection_to_local_place(std::string_view path, std::string_view scratch = {});
 std::optional<std::string> objection_to_scratch(std::string_view path);
 
 struct Places {
@@ -42,6 +43,9 @@ struct Places {
   static Places of_farm();
 
   std::vector<std::string> local;
+  // Those of `local` that the operator has listed. To a job they mean the disks of the machine where it was
+  // submitted, its *home*, and on every other they are covered.
+  std::vector<std::string> at_home;
   std::vector<std::string> untied;      // Patterns. A path that matches ties nobody.
   std::vector<std::string> uncompared;  // Patterns. A path that matches may differ between machines.
   std::string scratch;                  // Shared, even if it is inside a local place.
@@ -52,11 +56,12 @@ struct Places {
 
   // These take normal paths.
   bool is_local(std::string_view path) const;
+  bool is_at_home(std::string_view path) const { return is_in_any(path, at_home); }
   bool is_untied(std::string_view path) const { return matches_any(path, untied); }
   bool ties(std::string_view path) const { return is_local(path) && !is_untied(path); }
   // The machine's own name for what a job finds at that path. Empty if it has none.
   std::string outside_jobs(std::string_view path) const;
-  // Whether making or changing it ties too. What is made in /run is meant for one machine.
+  // Whether the rules must hear that it is made or changed. What is made in /run is meant for one machine.
   bool ties_maker(std::string_view path) const;
   // The same, for a successful open with those flags of a file of that type.
   bool ties_opener(std::string_view path, int flags, std::uint32_t type) const;

@@ -10,10 +10,23 @@ namespace {
 constexpr Duration look_interval = 50ms;
 constexpr std::size_t bytes_per_mapping = 1024;  // Besides its path.
 
+// A change within the same tick of the server's clock would leave the file's time as it is. The machines'
+// clocks are taken to agree within a minute.
+Duration time_to_next_tick(const FileStatus& file, const Job& job) {
+  constexpr Duration longest_tick = 20ms, longest_tick_in_seconds = 2s, skew = 1min;
+  const Duration modified = file.modified_ns * 1ns;
+  if (modified + skew < job.began_ns * 1ns) return 0s;
+  return modified % 1s == 0s ? longest_tick_in_seconds : longest_tick;
+}
+
 }  // namespace
 
 TwiceMapped::TwiceMapped(Timers& timers, Kernel& kernel, FileSystem& files)
-    : kernel_(kernel), files_(files), timer_(timers, [this] { judge_ended(); }) {}
+    : kernel_(kernel),
+      files_(files),
+      timers_(timers),
+      timer_(timers, [this] { judge_ended(); }),
+      tick_timer_(timers, [this] { release_waiting(); }) {}
 
 bool TwiceMapped::add(const Vproc& mapper, const std::string& path, Mapping mapping) {
   if (mappings_.contains({mapper.pid(), path})) return false;
@@ -62,14 +75,24 @@ void TwiceMapped::watch(const Vproc& mapper, const std::string& path, bool is_sa
   const Job& job = mapper.job();
   if (!add(mapper, path, {.job = job, .is_same_file = is_same_file})) return done();
   const auto seen = [this, key, done = std::move(done)](const OrErrno<FileStatus>& file) {
-    if (file && mappings_.contains(key)) mappings_.at(key).before = *file;
-    if (!file && file.error() != ENOENT && mappings_.contains(key))
+    if (!mappings_.contains(key)) return done();
+    Mapping& mapping = mappings_.at(key);
+    if (!file && file.error() != ENOENT)
       kernel_.add_notice(
-          mappings_.at(key).job.id,
+          mapping.job.id,
           {key.second + " is mapped for writing on two machines, and cannot be watched for changes"});
-    done();
+    if (!file) return done();
+    mapping.before = *file;
+    waiting_.emplace(timers_.now() + time_to_next_tick(*file, mapping.job), done);
+    release_waiting();
   };
   files_.stat(job, path, true, lifetime_.guard(seen));
+}
+
+void TwiceMapped::release_waiting() {
+  while (!waiting_.empty() && waiting_.begin()->first <= timers_.now())
+    waiting_.extract(waiting_.begin()).mapped()();
+  if (!waiting_.empty()) tick_timer_.set(waiting_.begin()->first - timers_.now());
 }
 
 // A program with such a mapping does not move, so one that is not here has given it up.

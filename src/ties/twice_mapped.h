@@ -35,15 +35,18 @@ class TwiceMapped {
   };
 
   bool add(const Vproc& mapper, const std::string& path, Mapping mapping);
+  void release_waiting();
   void judge_ended();
   void judge(const std::string& path, const Mapping& mapping);
   void find_renamed(const std::string& path, const Mapping& mapping, const FileCallback<FileStatus>& done);
 
   Kernel& kernel_;
   FileSystem& files_;
+  Timers& timers_;
+  std::multimap<Instant, std::function<void()>> waiting_;  // For a tick of their file server's clock.
   std::map<std::pair<Pid, std::string>, Mapping> mappings_;
   std::map<Pid, Charge> charges_;
-  Timer timer_;
+  Timer timer_, tick_timer_;
   Lifetime lifetime_;
 };
 

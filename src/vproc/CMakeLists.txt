@@ -1,1 +1,1 @@
-vproc_library(core USES vproc_link xxhash)
+vproc_library(core USES vproc_link libxxhash.a)

@@ -39,8 +39,6 @@ void connect_events(Core& core) {
     core.moves.abandon(process, {Error::no_such_process});
     if (before == Stage::newborn) core.newborns.keep(process);
   });
-  core.signals.signalled_by_process.connect(
-      std::bind_front(&ActiveWaves::on_signal_from_process, &core.active_waves));
   core.signals.interrupted.connect(std::bind_front(&Moves::postpone, &core.moves));
   core.active_waves.hang_up_arrived.connect(std::bind_front(&Reviews::on_hang_up, &core.reviews));
   core.children.child_ended.connect(std::bind_front(&Calls::on_child_ended, &core.calls));
@@ -51,13 +49,14 @@ void connect_events(Core& core) {
 void on_view(Core& core, const ViewChange& change) {
   // Trackers are known, and claims repeated to them, before anything else is sent.
   core.tracker.on_view(change);
+  core.hand_offs.on_view();
   core.claims.on_view();
   // Then what was under way is asked again, restarted or given up.
   core.debts.on_view();
   core.kept_jobs.on_view(change);
   core.courier.on_view(change);
   core.resolver.on_view();
-  core.active_waves.on_view(change);
+  core.active_waves.on_view();
   if (change.died.any()) core.in_flight.on_verdict();
   core.row_gate.on_view();
   core.wave_tree.on_view(change);

@@ -49,6 +49,7 @@
 #include "vproc/signals/signals.h"
 #include "vproc/signals/stops.h"
 #include "vproc/tracking/claims.h"
+#include "vproc/tracking/hand_offs.h"
 #include "vproc/tracking/tracker.h"
 #include "vproc/waves/active_waves.h"
 #include "vproc/waves/listings.h"
@@ -72,6 +73,7 @@ struct Core {
   // tracking/
   Tracker tracker{roster, timers, post, barrier, options.serials, options.serial_offset};
   Claims claims{roster, post, barrier, tracker};
+  HandOffs hand_offs{roster, post, tracker, claims};
 
   // process/
   Users users{options.user_memory, options.max_residents};
@@ -90,7 +92,8 @@ struct Core {
   Rows rows{roster, hooks};
 
   // routing/
-  Seeker seeker{roster, timers, post, options, tracker, presences, residents, child_tables};
+  Broadcasts broadcasts{roster, timers};
+  Seeker seeker{roster, timers, post, options, tracker, presences, residents, child_tables, broadcasts};
   Courier courier{roster, timers, post, tracker, parent_links, residents, child_tables, seeker};
   Resolver resolver{roster, timers, post, tracker, presences, residents, child_tables, seeker, courier};
 
@@ -104,12 +107,12 @@ struct Core {
 
   // signals/
   Stops stops{hooks, scheduler, group_roles, residents, in_flight, debts, orphaned_groups, parents};
-  Signals signals{timers, options, hooks, scheduler, residents, exits, stops};
+  Signals signals{timers, options, hooks, scheduler, residents, job_notices, exits, stops};
 
   // waves/
   ActiveWaves active_waves{roster,    timers,    post,      tracker, claims,  presences, scheduler,
                            residents, in_flight, kept_jobs, rows,    parents, signals,   users};
-  WaveTree wave_tree{roster, timers, post, options, in_flight, active_waves};
+  WaveTree wave_tree{roster, timers, post, options, in_flight, active_waves, broadcasts};
   RowGate row_gate{roster, post, active_waves};
   Listings listings{timers, courier, parents};
   WaveSender wave_sender{roster,    timers,       post,      barrier, tracker,
@@ -128,19 +131,19 @@ struct Core {
   // moves/
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
-  Launches launches{roster, timers, post, hooks, tracker};
-  Departures departures{roster, timers,    post,      barrier,      hooks,
-                        claims, presences, residents, child_tables, in_flight,
-                        debts,  kept_jobs, parents,   job_notices,  active_waves};
+  Launches launches{roster, timers, post, hooks, tracker, hand_offs};
+  Departures departures{roster,    timers,    post,        barrier,      hooks,     claims,
+                        hand_offs, presences, residents,   child_tables, in_flight, debts,
+                        kept_jobs, parents,   job_notices, active_waves};
   Arrivals arrivals{roster,       timers,    post,         options,    hooks,    hosts,      claims,
                     users,        presences, scheduler,    residents,  debts,    parents,    exits,
                     active_waves, children,  large_images, full_nodes, launches, job_notices};
-  Newborns newborns{roster,    timers,       hooks,        tracker,   claims,       presences,
-                    scheduler, residents,    child_tables, in_flight, debts,        active_waves,
-                    row_gate,  large_images, full_nodes,   launches,  family_links, departures};
-  Moves moves{roster,    timers,       post,      hooks,        claims,    presences,
-              scheduler, parent_links, residents, in_flight,    debts,     courier,
-              parents,   active_waves, row_gate,  large_images, departures};
+  Newborns newborns{roster,       timers,     hooks,        tracker,      claims,    hand_offs,    presences,
+                    scheduler,    residents,  child_tables, in_flight,    debts,     active_waves, row_gate,
+                    large_images, full_nodes, launches,     family_links, departures};
+  Moves moves{roster,    timers,    post,         hooks,     claims,       hand_offs,
+              presences, scheduler, parent_links, residents, in_flight,    debts,
+              courier,   parents,   active_waves, row_gate,  large_images, departures};
 
   // calls/
   Kills kills{timers, users, presences, residents, courier, resolver, signals, active_waves, wave_sender};

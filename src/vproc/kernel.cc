@@ -27,7 +27,10 @@ bool Kernel::run(std::size_t slices) {
   return was_brief;
 }
 
-void Kernel::place_children() { core_->newborns.send(); }
+void Kernel::place_children() {
+  core_->newborns.send();
+  core_->hooks.turn_ending();
+}
 
 bool Kernel::has_work() const { return core_->scheduler.has_work() || core_->newborns.has_news(); }
 
@@ -90,14 +93,21 @@ void Kernel::migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResu
   core_->calls.migrate(pid, {caller, to, force}, std::move(done));
 }
 
-void Kernel::migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
-                     std::function<void(MoveResult)> done) {
-  core_->calls.migrate(pid, {root_uid, to.node, force, purpose, to.since}, std::move(done));
+void Kernel::migrate_by_hand(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done,
+                             bool force) {
+  core_->calls.migrate(pid, {.caller = caller, .to = to, .force = force, .is_by_hand = true},
+                       std::move(done));
 }
 
-void Kernel::requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done) {
+void Kernel::migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
+                     std::function<void(MoveResult)> done, bool is_to_thing) {
+  core_->calls.migrate(pid, {root_uid, to.node, force, purpose, to.since, /*is_by_hand=*/false, is_to_thing},
+                       std::move(done));
+}
+
+void Kernel::requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done, Box<NeedOrder> order) {
   core_->courier.send(
-      pid, request::Requeue{caller},
+      pid, request::Requeue{caller, std::move(order)},
       [done = std::move(done)](const request::Answer& answer, NodeId) { done(answer.with_reason()); });
 }
 
@@ -110,7 +120,8 @@ void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<Nod
   core_->courier.send(parent, std::move(bequest), answered, core_->parent_links.node_of(parent));
 }
 
-void Kernel::list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done) {
+std::function<void()> Kernel::list(Scope scope, Duration patience, bool partial,
+                                   std::function<void(Result<Listing>)> done) {
   const bool is_census = scope.kind == Scope::Kind::job || scope.kind == Scope::Kind::cluster;
   if (scope.kind != Scope::Kind::process)
     return core_->wave_sender.list(scope, {is_census}, patience, partial, std::move(done));
@@ -134,6 +145,13 @@ void Kernel::list(Scope scope, Duration patience, bool partial, std::function<vo
     if (row) return query->done(Listing{{std::move(*row)}});
     query->done(row.error() == Error::no_such_process ? Result<Listing>() : fail(row.error()));
   });
+  return [] {};
+}
+
+NodeId Kernel::tracker_of(Pid process) const { return core_->tracker.tracker_of(process.origin()); }
+
+std::vector<NodeId> Kernel::hosts_on_record(Pid process) const {
+  return core_->tracker.holders(process, Role::host);
 }
 
 void Kernel::take_roll(JobId job, Duration patience, std::function<void(Roll)> done) {
@@ -177,6 +195,10 @@ bool Kernel::is_running(const Vproc& resident) {
   return process.is_linked() || process.pproc->is_busy();
 }
 
+bool Kernel::has_finished(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).state.has_finished();
+}
+
 bool Kernel::is_stopped(const Vproc& resident) {
   return static_cast<const Resident&>(resident).pv.stopped_by != 0;
 }
@@ -211,12 +233,21 @@ Usage Kernel::usage_of(const Vproc& resident) {
   return process.extras ? process.extras->usage : Usage();
 }
 
-void Kernel::pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes) {
+void Kernel::pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes,
+                    bool replaces_earlier) {
   Undertaking& undertaking = static_cast<Resident&>(resident).ensure_extras().undertaking.ensure();
   if (undertaking.runner() != resident.pid()) undertaking.shares.push_back({resident.pid()});
   std::ranges::copy(outside_pipes, std::back_inserter(undertaking.outside_pipes));
+  if (replaces_earlier) undertaking.pledges.clear();
   undertaking.pledges.push_back(std::move(pledge));
   undertaking.charge_to(resident.memory());
+}
+
+void Kernel::name_outputs(Vproc& runner, std::vector<std::uint64_t> digests) {
+  Undertaking& undertaking = *static_cast<Resident&>(runner).undertaking();
+  if (undertaking.shares.size() != 1 || undertaking.pledges.size() != 1) return;
+  undertaking.outputs = std::move(digests);
+  undertaking.charge_to(runner.memory());
 }
 
 void Kernel::note_input(Vproc& resident, std::uint64_t pipe) {
@@ -227,6 +258,19 @@ void Kernel::note_input(Vproc& resident, std::uint64_t pipe) {
 void Kernel::note_fifo(Vproc& resident, std::string_view path, bool is_made) {
   if (Undertaking* undertaking = static_cast<Resident&>(resident).undertaking())
     undertaking->note_fifo(path, is_made);
+}
+
+void Kernel::note_key_look(const Vproc& resident) {
+  const Undertaking* undertaking = static_cast<const Resident&>(resident).undertaking();
+  if (undertaking == nullptr) return;
+  for (const Undertaking::Share& share : undertaking->shares) {
+    Resident* runner = core_->residents.find(share.runner);
+    if (runner != nullptr && runner->undertaking() != nullptr) runner->undertaking()->has_had_key_look = true;
+  }
+}
+
+bool Kernel::has_had_key_look(const Vproc& runner) {
+  return static_cast<const Resident&>(runner).undertaking()->has_had_key_look;
 }
 
 const Vproc* Kernel::awaiting_receipt(Pid runner) const {
@@ -268,6 +312,10 @@ void Kernel::shed(Vproc& resident) {
 
 bool Kernel::is_interrupted(const Vproc& resident) {
   return static_cast<const Resident&>(resident).presence[Resident::in_job]->is_interrupted;
+}
+
+bool Kernel::is_job_killed(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).presence[Resident::in_job]->is_killed;
 }
 
 bool Kernel::has_had_sigkill(const Vproc& resident) {
@@ -312,6 +360,14 @@ bool Kernel::has_orphaned_need(JobId job) const {
            return process->pv.has_need_to_run || process->is_parked() || waits_for_need(*process) ||
                   process->pproc->attempt() != 0 || process->pproc->queued_need();
          });
+}
+
+bool Kernel::is_beside_another_need(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  return std::ranges::any_of(process.presence[Resident::in_job]->residents, [&](const Resident* other) {
+    const bool is_apart = other != &process && other->ppid() != process.pid() && !other->state.has_died();
+    return is_apart && (other->pproc->attempt() != 0 || other->pproc->queued_need());
+  });
 }
 
 bool Kernel::has_lost_copy(JobId job) const { return core_->departures.has_lost_copy(job); }
@@ -382,7 +438,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
   return {{"arrivals", core.arrivals.size()},
           {"large images", core.large_images.size()},
           {"children", core.child_tables.size() + core.children.size() + core.orphans.size()},
-          {"claims", core.claims.size()},
+          {"claims", core.claims.size() + core.hand_offs.size()},
           {"debts", core.debts.size() + core.kept_jobs.size()},
           {"departures", core.departures.size()},
           {"wave trees", core.wave_tree.size()},

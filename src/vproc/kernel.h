@@ -38,8 +38,9 @@ struct LeaderExit {
   Status status;
   // Every process of the job ended before its parent did, so none is left and await_job_end is not needed.
   bool job_ended = false;
-  Uid uid{};                     // The job's.
-  bool was_told_to_end = false;  // As in its pvproc.
+  Uid uid{};                      // The job's.
+  bool was_told_to_end = false;   // As in its pvproc.
+  std::vector<JobId> overlapped;  // As in its Job.
 };
 
 // The first of a process's pending signals, and the numbers of those behind it.
@@ -62,6 +63,12 @@ struct KernelHooks {
   std::function<void(const LeaderExit&)> leader_exited;
   // A job's first process has stopped or been continued, other than by Ctrl-Z. `changes` counts those times.
   std::function<void(const Job&, std::uint32_t changes, bool is_stopped)> leader_changed;
+  // Of a draining node: whether it admits nobody any more, not even a process that goes to a thing here.
+  std::function<bool()> is_sealed = [] { return true; };
+  // Its exit is told once `go_on` has been called, or at a SIGKILL.
+  std::function<void(Pid, std::function<void()> go_on)> tied_process_ended = [](Pid, const auto& go_on) {
+    go_on();
+  };
   // While it says so, this node agrees to no move of the job's leader. Kernel::review_arrivals asks again.
   std::function<bool(JobId)> shuts_out_leader = [](JobId) { return false; };
   // A job's first group is orphaned, but a client at a terminal stands as its parent. So SIGTSTP does stop a
@@ -69,6 +76,8 @@ struct KernelHooks {
   std::function<void(JobId, int signal)> first_group_stops = [](JobId, int) {};
   // A leader of a session, and not of a job, has ended here.
   std::function<void(Sid)> session_leader_exited;
+  // A move is being committed. What the hook changes in the process's extras goes with it.
+  std::function<void(Vproc& process, Incarnation to)> leaving;
   // A process has moved here, or was reported to its parent here as killed by node failure.
   std::function<void(const Vproc& process, NodeId from)> moved;
   std::function<void(Pid process, JobId job, NodeId node)> lost;
@@ -77,10 +86,16 @@ struct KernelHooks {
   std::function<void(Pid child, Pid subreaper)> adopted;
   // An orphan was last heard of on a node that has died. It may also have ended, or left, just before.
   std::function<void(JobId job, NodeId node)> perhaps_lost = [](JobId, NodeId) {};
-  // The same of a need, whose parent has exited without waiting for it.
+  // A need has been lost for good: process/lost_needs.h. The node may be no_node.
+  // Writes a running need's Tenancy::skip_mark.
+  std::function<void(const Job& job, const std::string& mark, const std::string& names,
+                     std::function<void()> done)>
+      record_skip;
   std::function<void(JobId job, NodeId node)> need_lost = [](JobId, NodeId) {};
   // A job now has, or no longer has, processes here whose parent is init. Its leader does not count.
   std::function<void(JobId, bool has_orphans)> orphans_changed;
+  // The processes have had their slices for this turn. Nothing about them changes until the next.
+  std::function<void()> turn_ending = [] {};
   // Calls `done`, perhaps at once, when others would know of this node's orphans were it to die.
   std::function<void(std::function<void()> done)> await_orphans_known = [](const auto& done) { done(); };
   // For the layer that keeps jobs' records. It calls `stored` once the notice can no longer be lost.
@@ -114,11 +129,14 @@ struct KernelHooks {
   // The same, for one that is about to be seen elsewhere: by a signal, a move or its placement.
   std::function<Debt(Vproc& actor)> debt_of_act;
   std::function<bool(const Job&)> holds_output;  // For ProcessRow::is_beside_output.
-  // An undertaking's runner has ended by itself, and its exit waits for `done`. That is given the receipts
-  // which are due if the undertaking proves to be finished.
+  // An undertaking's runner has ended, and its exit waits for `done`.
   using Receipts = std::vector<std::string>;
-  std::function<void(const Vproc& runner, Status, std::vector<std::string> pledges,
-                     std::function<void(Receipts)> done)>
+  struct Outcome {
+    Receipts receipts;          // They are due if the undertaking proves to be finished.
+    bool lacks_output = false;  // Its status of 0 becomes 1.
+  };
+  std::function<void(const Vproc& runner, Status, bool was_cut_short, std::vector<std::string> pledges,
+                     std::function<void(Outcome)> done)>
       record_end;
   // It has proved so, by the end of that process.
   std::function<void(const Vproc& last, const Receipts&, std::function<void()> done)> issue_receipts;
@@ -140,6 +158,7 @@ struct KernelHooks {
   // A real program here has used more of the processor, or its memory has changed by that many bytes.
   std::function<void(const Vproc& process, std::uint64_t more_cpu_us, std::int64_t more_memory)> metered;
   TieKeeper* ties = nullptr;  // Without one, all machines are taken to be alike.
+  std::function<void(const Vproc&, const Sought&, TieKeeper::OnSought)> seek_stream_lock;  // Used only then.
   RoomKeeper* room = nullptr;
 };
 
@@ -196,14 +215,26 @@ class Kernel {
   void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
   // With `force`, it leaves its machine whatever ties it there.
   void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done, bool force = false);
+  // The same for `vp migrate`. A `need --retry` stays with its script, and its attempt moves.
+  void migrate_by_hand(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done, bool force);
   // As the keeper of room does. With `since` 0, any incarnation of the node will do.
-  void migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
-               std::function<void(MoveResult)> done);
-  void requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done);  // See RoomKeeper.
+  void migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force, std::function<void(MoveResult)> done,
+               bool is_to_thing = false);
+  // For a process that needs something which only that node has. A draining node admits it until it is
+  // sealed.
+  void send_to_thing(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
+    migrate(pid, {to}, MovePurpose::asked, /*force=*/false, std::move(done), /*is_to_thing=*/true);
+  }
+  // See RoomKeeper.
+  void requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done, Box<NeedOrder> order = {});
   // Gives `no_such_process` if the parent has ended, and otherwise its node.
   void bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done);
-  // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.
-  void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
+  // After `patience` it gives `unavailable`, or with `partial` a list with named gaps. The result makes it
+  // do so without visiting any more nodes.
+  std::function<void()> list(Scope scope, Duration patience, bool partial,
+                             std::function<void(Result<Listing>)> done);
+  NodeId tracker_of(Pid process) const;
+  std::vector<NodeId> hosts_on_record(Pid process) const;  // On that node. Advice only.
   // Advice only, and much cheaper than a list. It answers within `patience`, and names the nodes that had
   // not.
   void take_roll(JobId job, Duration patience, std::function<void(Roll)> done);
@@ -228,6 +259,7 @@ class Kernel {
   static bool is_running(const Vproc& resident);
   static bool is_stopped(const Vproc& resident);
   static bool has_died(const Vproc& resident);
+  static bool has_finished(const Vproc& resident);  // Its host has also wound it up.
   static Status death_of(const Vproc& dead);
   // To whom the SIGSTOP that holds the process was sent, if one does.
   static std::optional<SignalInfo::Audience> sigstop_of(const Vproc& resident);
@@ -241,17 +273,27 @@ class Kernel {
   static bool is_at_rest(const Vproc& resident);
   static void shed(Vproc& resident);  // See Pproc::shed. Not from inside a pproc's method.
   // Makes it the runner of an undertaking. See undertaking.h.
-  static void pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes);
+  static void pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes,
+                     bool replaces_earlier);
+  // After that. Of needs inside each other, only the outermost's count.
+  static void name_outputs(Vproc& runner, std::vector<std::uint64_t> digests);
   // It has read from that pipe, or with 0 from a stream that no undertaking can call its own.
   static void note_input(Vproc& resident, std::uint64_t pipe);
   // It has made a FIFO, or opens one to read. One that its undertaking has not made is input from outside.
   static void note_fifo(Vproc& resident, std::string_view path, bool is_made);
+  // Its read of a withheld stdin was taken for a look for a key, and interrupted. Its needs' runners are
+  // told.
+  void note_key_look(const Vproc& resident);
+  static bool has_had_key_look(const Vproc& runner);
+  // Whether its job has a need on this node, queued or with an attempt, that is neither it nor its child.
+  static bool is_beside_another_need(const Vproc& resident);
   const Vproc* awaiting_receipt(Pid runner) const;  // Null once its exit waits no longer.
   // It gets SIGKILL when its parent ends, which Vproc::set_parent_death_signal cannot undo.
   static void make_die_with_parent(Vproc& resident);
   // Whether its job has had Ctrl-C, or the like.
   static bool is_interrupted(const Vproc& resident);
   static bool has_had_sigkill(const Vproc& resident);
+  static bool is_job_killed(const Vproc& resident);    // By a SIGKILL that spares nothing.
   NodeId node_of_parent(const Vproc& resident) const;  // A hint. no_node for an orphan.
   const Vproc& eldest_ancestor_here(
       const Vproc& resident) const;  // Itself, if its parent is not on this node.

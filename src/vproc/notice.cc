@@ -4,13 +4,16 @@
 
 #include <algorithm>
 
+#include "vproc/signal.h"
+
 namespace vproc {
 namespace {
 
 constexpr std::size_t max_named_nodes = 8;
 
 bool is_of_lost_work(const Notice& notice) {
-  return notice.text == need_lost_unheard || notice.text == ended_by_reclaim || notice.text == ended_by_stop;
+  return notice.text == need_lost || notice.text == need_lost_in_earlier_releases ||
+         notice.text == ended_by_reclaim || notice.text == ended_by_stop;
 }
 
 // The gravest come first.
@@ -42,6 +45,21 @@ std::string Notice::describe() const {
                      rest == 0 ? "" : fmt::format(" and {} more", rest));
 }
 
+Notice notice_of_operator(Uid user, std::string_view deed) {
+  return {.text = fmt::format("{}{}, {}", by_operator, static_cast<std::uint32_t>(user), deed),
+          .forbids_success = false};
+}
+
+Notice notice_of_operators_signal(Uid user, int signal) {
+  return notice_of_operator(user, fmt::format("sent SIG{}", signal_name(signal)));
+}
+
+Notice notice_of_skip(std::string_view names) {
+  return {.text = fmt::format(
+              "frames were left unrendered by 'vp skip' of {}: 'vp status' says which still are", names),
+          .forbids_success = false};
+}
+
 void Notices::add(Notice notice) {
   shorten(notice.text);
   auto place = std::ranges::lower_bound(notices_, rank_of(notice), {}, rank_of);
@@ -49,8 +67,8 @@ void Notices::add(Notice notice) {
     place = notices_.insert(place, {std::move(notice.text), notice.forbids_success});
   }
   std::vector<NodeId>& nodes = place->nodes;
-  nodes.insert(nodes.end(), notice.nodes.begin(), notice.nodes.end());
-  std::ranges::sort(nodes);
+  if (!std::ranges::is_sorted(notice.nodes)) std::ranges::sort(notice.nodes);
+  std::ranges::inplace_merge(nodes, nodes.insert(nodes.end(), notice.nodes.begin(), notice.nodes.end()));
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   if (notices_.size() > max_notices) notices_.pop_back();
 }
@@ -71,6 +89,10 @@ bool Notices::add_if_room(const Notice& notice) {
 
 void Notices::merge(const Notices& other) {
   for (const Notice& notice : other.notices_) add(notice);
+}
+
+void Notices::remove(std::string_view text) {
+  std::erase_if(notices_, [text](const Notice& notice) { return notice.text == text; });
 }
 
 std::vector<std::string> Notices::describe() const {

@@ -35,11 +35,21 @@ inline constexpr std::string_view machine_passed_over = "a machine was passed ov
 
 // A job with one of these has *lost work*, and is run again when it ends if it has a retry left. They are
 // stored.
-inline constexpr std::string_view need_lost_unheard = "a need was lost, and no parent was left to hear of it";
+inline constexpr std::string_view need_lost =
+    "a need was lost: give it --retry, or use 'vp run --allow-loss' if the script deals with that";
+inline constexpr std::string_view need_lost_in_earlier_releases =
+    "a need was lost, and no parent was left to hear of it";
 inline constexpr std::string_view ended_by_reclaim =
     "some of the job's work was ended, as its machine was reclaimed";
 inline constexpr std::string_view ended_by_stop =
     "some of the job's work was ended, as its daemon was stopped";
+
+// For a job that is not the operator's own. `deed` is such as "resumed the job".
+inline constexpr std::string_view by_operator = "an operator, user ";  // The number follows.
+Notice notice_of_operator(Uid user, std::string_view deed);
+Notice notice_of_operators_signal(Uid user, int signal);
+
+Notice notice_of_skip(std::string_view names);  // As in NeedOrder.
 
 // A bounded set, which is the same in whatever order it is filled. Notices that differ only in their nodes
 // become one. When it is full, those that forbid success displace the others, and none displaces those of
@@ -53,6 +63,7 @@ class Notices {
   // did.
   bool add_if_room(const Notice& notice);
   void merge(const Notices& other);
+  void remove(std::string_view text);
 
   const std::vector<Notice>& all() const { return notices_; }
   std::uint32_t count_prompt() const;

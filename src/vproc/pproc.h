@@ -55,6 +55,9 @@ class Pproc {
   virtual std::optional<std::string> waits_for() const { return std::nullopt; }
   // The child that it runs as an attempt, or 0.
   virtual std::uint32_t attempt() const { return 0; }
+  virtual bool is_held() const { return false; }  // By `need --hold`. `waits_for` then says why.
+  // For a need whose command does not run in this process. False if it cannot heed the order.
+  virtual bool take_order(const NeedOrder& /*order*/) { return false; }
   virtual std::optional<NeedFacts> queued_need() const { return std::nullopt; }
   // The record with which it will begin, if it is a need that has been granted room for the first time.
   virtual std::optional<Attempt> next_attempt() const { return std::nullopt; }

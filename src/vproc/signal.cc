@@ -57,6 +57,7 @@ DefaultAction default_action(int signal) {
 
 Usage Usage::as_childs() const {
   Usage part = *this;
+  part.was_unmet = false;
   part.childrens_user_us = user_us;
   part.childrens_system_us = system_us;
   return part;
@@ -65,6 +66,7 @@ Usage Usage::as_childs() const {
 void Usage::add(const Usage& more) {
   childrens_user_us += more.childrens_user_us;
   childrens_system_us += more.childrens_system_us;
+  was_unmet |= more.was_unmet;
   user_us += more.user_us;
   system_us += more.system_us;
   max_rss_kib = std::max(max_rss_kib, more.max_rss_kib);

@@ -65,6 +65,7 @@ struct Status {
   static Status timed_out() { return {Kind::timed_out, 124}; }
   static Status evicted() { return {Kind::evicted, SIGTERM}; }
 
+  bool is_loss() const { return kind == Kind::node_failure || kind == Kind::evicted; }
   bool has_exit_code() const { return kind == Kind::exited || kind == Kind::timed_out; }
   bool is_final() const { return kind != Kind::stopped && kind != Kind::continued; }
   int shell_code() const { return has_exit_code() ? code : 128 + code; }
@@ -80,12 +81,19 @@ struct SenderRights {
   Sid session;
 };
 
+// How a real program has sent a signal. Only agents read it.
+struct SignalForm {
+  std::int8_t code = 0;  // The si_code that its sender gave. 0 leaves it to the receiver's agent.
+  bool is_for_first_thread = false;
+};
+
 struct SignalInfo {
   std::uint8_t signal = 0;
   std::uint32_t sender = 0;            // A PID's number: the child's for SIGCHLD, and 0 from outside any job.
   Uid uid{};                           // The sender's real user.
   std::optional<Status> child;         // For a SIGCHLD that a child caused.
   std::optional<std::uint64_t> value;  // From sigqueue.
+  SignalForm form;
 
   // For SIGSTOP: a child of the sender's that anchors the target's group, if it is still alive.
   Pid anchor;
@@ -95,6 +103,7 @@ struct SignalInfo {
   bool spares_running_needs = false;               // Their attempts also outlive `need --retry` from then on.
   bool is_suspension = false;                      // The SIGSTOP with which Ctrl-Z stops a whole job.
   bool is_interrupt = false;                       // It was sent by Ctrl-C.
+  bool is_from_operator = false;                   // It may go to any job, which then has a notice of it.
   std::uint32_t user_ticks = 0, system_ticks = 0;  // Of a child that has ended, in hundredths of a second.
 };
 
@@ -107,6 +116,7 @@ struct Usage {
   std::array<std::uint64_t, 6> counts{};
   std::uint64_t outgrown = 0;  // The bytes that its need had, if it was killed for memory.
   std::uint64_t childrens_user_us = 0, childrens_system_us = 0;  // Their part of the two times.
+  bool was_unmet = false;                                        // It is a need that was refused its room.
   void add(const Usage& more);
   Usage as_childs() const;  // What it adds to the parent that has waited for it.
   bool operator==(const Usage&) const = default;

@@ -38,6 +38,26 @@ struct StandardPipes {
   bool operator==(const StandardPipes&) const = default;
 };
 
+// Of `need --keep`: docs/kept-frames.md.
+struct Keeping {
+  // Where an earlier attempt has left the frame, and for how long that has run.
+  struct Left {
+    HoldId hold;
+    Incarnation host;
+    Duration ran{};
+  };
+
+  std::optional<Duration> patience;   // As given by --keep=SECONDS.
+  Duration waited{};                  // So far, for its mounts to forget what they had cached.
+  std::optional<std::string> inputs;  // Their stamps, from before the frame began.
+  std::optional<Left> left;           // If the attempt is to go on with a frame.
+
+  // For how long a frame that has run so long waits for its next attempt.
+  Duration patience_after(Duration ran) const {
+    return patience.value_or(std::min<Duration>(ran / 10, 5min));
+  }
+};
+
 // What a need's options say about how an attempt may end.
 struct Terms {
   // Those for which it is tried again, besides node failure and eviction.
@@ -61,6 +81,8 @@ struct Terms {
   Reasons retry_on;
   std::optional<Duration> timeout;
   std::optional<Eviction> eviction;
+  Box<Keeping> keeping;
+  bool is_replaceable = false;  // It has no attempts, but if it is requeued its `need --each` starts another.
 };
 
 // One need whose command has begun. Each of its processes has a copy.
@@ -70,17 +92,21 @@ struct Lease {
   Terms terms;
   std::optional<Duration> time_left;  // Until all its processes are killed.
   std::optional<Status> fate;  // It has been told to end, and this is its status whatever the command gives.
+  // For an attempt: the streams that it has inherited, until its need knows that it takes input from one.
+  std::vector<std::uint64_t> inputs;
+  Pid need;  // If there are any.
 };
 
 inline constexpr std::string_view tie_of_local_tmp = "its TMPDIR is on its node's disk";
 
 struct Tenancy {
   HoldId hold;
-  std::vector<Loan> loans;     // The outermost first.
-  std::uint32_t asker = 0;     // The PID of the innermost need that it belongs to.
-  std::set<std::string> tags;  // That inner needs have asked of the node.
-  std::vector<Lease> leases;   // The outermost first.
-  Sid session;                 // That of the outermost need's command, once it has ended.
+  Box<std::set<std::string>> counted;  // The names of the counts and devices that it has.
+  std::vector<Loan> loans;             // The outermost first.
+  std::uint32_t asker = 0;             // The PID of the innermost need that it belongs to.
+  std::set<std::string> tags;          // That inner needs have asked of the node.
+  std::vector<Lease> leases;           // The outermost first.
+  Sid session;                         // That of the outermost need's command, once it has ended.
   bool is_stray = false;  // It has left that session and outlived the command, and holds only its counts.
   // The need has itself killed an ancestor of it, such as a watchdog, so it does none of the need's work.
   bool is_abandoned = false;
@@ -92,6 +118,8 @@ struct Tenancy {
   std::optional<std::string> command;
   StandardPipes pipes;
   Box<Attempt> attempt;
+  Box<std::string> skip_mark;  // The file by which its job's later attempts would know that it was skipped.
+  bool is_spared = false;      // Its script is lost, and it has been left to finish.
 };
 
 // A process of a need that is being parked, is parked, or is about to go on. The core does not run it.
@@ -120,14 +148,19 @@ class RoomKeeper {
   virtual void on_parked_left(Vproc& process, std::optional<Status> status) = 0;
   // A tenant here has had a child killed by node failure.
   virtual void on_child_lost(Vproc& tenant) = 0;
-  // Somebody asks for a tenant to be moved. With no result, the request is to be made again.
-  virtual void move(Vproc& tenant, NodeId to, bool force,
-                    std::function<void(std::optional<MoveResult>)> done) = 0;
+  // A tenant is about to take input from one of that lease's `inputs`. It is woken when there are none.
+  virtual void tell_of_input(Vproc& tenant, const Lease& lease) = 0;
+  // Somebody asks for a tenant, or the attempt of a `need --retry`, to be moved. With no result, the request
+  // is to be made again.
+  virtual void move(Vproc& tenant, NodeId to, bool force, std::function<void(std::optional<MoveResult>)> done,
+                    bool is_to_thing) = 0;
   // The same, for a tenant that must reach something on `machine`. It waits for room there.
   virtual void move_to_machine(Vproc& tenant, const std::string& machine,
                                std::function<void(std::optional<MoveResult>)> done) = 0;
   // Somebody asks for the attempt that the process belongs to, or runs, to be ended and queued again.
-  virtual void requeue(Vproc& process, std::function<void(std::optional<MoveResult>)> done) = 0;
+  // With an order, the process is one that ran `need`, or is its attempt.
+  virtual void requeue(Vproc& process, const Box<NeedOrder>& order,
+                       std::function<void(std::optional<MoveResult>)> done) = 0;
 
  protected:
   ~RoomKeeper() = default;

@@ -17,18 +17,11 @@ Thing Thing::at(std::string path) {
   return {path.starts_with("/dev/shm/sem.") ? Kind::semaphore : Kind::file, std::move(path)};
 }
 
-std::vector<std::string> FileNumber::names() const {
-  const auto name_on = [this](std::uint64_t top) { return fmt::format("{}{}:{}", sigil, top, inode); };
-  std::vector<std::string> all{name_on(mount)};
-  for (const std::uint64_t top : exports) {
-    if (top != 0) all.push_back(name_on(top));
-  }
-  return all;
-}
+std::string FileNumber::name() const { return fmt::format("{}{}:{}", sigil, inode, mount); }
 
 std::vector<std::string> Sought::names() const {
-  std::vector<std::string> all = file ? file->names() : std::vector<std::string>();
-  all.insert(all.begin(), thing.name);
+  std::vector<std::string> all{thing.name};
+  if (file) all.push_back(file->name());
   return all;
 }
 

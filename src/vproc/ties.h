@@ -18,21 +18,14 @@
 
 namespace vproc {
 
-// A machine may be the file server of what is on its own disk, and does not know which folder the others have
-// mounted. These are digests of the outermost that it may be, and then 0.
-using Exports = std::array<std::uint64_t, 8>;
-
-// What every machine calls a shared folder or socket after a rename. It serves beside the path, and not in
-// its place: a file server's own machine has another mount, and some file systems number inodes on each
-// machine.
+// What every machine calls a shared folder, socket or mapped file after a rename. It serves beside the path,
+// and not in its place: some file systems number inodes on each machine.
 struct FileNumber {
   static constexpr char sigil = '~';
   std::uint64_t mount = 0;  // As in LogName.
   std::uint64_t inode = 0;
-  Exports exports{};
 
-  // Two machines share one of these if they mean the same file. Each has the sigil, and no space.
-  std::vector<std::string> names() const;
+  std::string name() const;  // It has the sigil, and no space.
 };
 
 // Something that exists, or works, on one machine only.
@@ -124,8 +117,10 @@ struct LetGoOfFile {
   std::uint64_t inode = 0;
   std::int64_t modified_ns = 0;
 };
-using TieNews =
-    std::variant<Surroundings, Made, OpeningFifo, TriedLock, Executed, SharedMappings, Unmapped, LetGoOfFile>;
+// The process has reached one of `local_places` away from home. It makes its call again until it is there.
+struct NeedsHome {};
+using TieNews = std::variant<Surroundings, Made, OpeningFifo, TriedLock, Executed, SharedMappings, Unmapped,
+                             LetGoOfFile, NeedsHome>;
 
 // What hosts ask, by Vproc::seek. The call succeeds if the caller should go on where it is. It gives
 // `interrupted` while the caller is being moved to the thing, and should then try its system call again. It
@@ -147,6 +142,7 @@ struct Sought {
   };
   Aim aim = Aim::listen;
   Thing thing;
+  bool only_reads = false;         // For a mapping that is not writable yet.
   bool cannot_move = false;        // For a mapping of a file that it has locked.
   bool only_asks = false;          // The caller is not to be moved for the answer, or taken to hold the lock.
   bool waits_its_turn = false;     // For a lock, of which it holds none in that file.

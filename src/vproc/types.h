@@ -40,14 +40,26 @@ struct ModelsProgram {
 using ModelsPrograms = std::map<std::string, ModelsProgram>;  // By path.
 inline constexpr std::size_t most_models_programs = 64;
 
+// Of likeness/model_log.h. A later value stands over an earlier.
+enum class ModelLogState : std::uint8_t { none, begun, given_up };
+
 // What every process of a job shares, fixed when the job starts.
+// Frames that one `vp resume --redo` has named: see frames/redos.h.
+struct Redo {
+  std::string name;  // A need's, or what comes before the number in it.
+  std::int64_t first = 0, last = 0;
+  auto operator<=>(const Redo&) const = default;
+};
+inline constexpr std::size_t most_redos = 2000;  // Over all a job's attempts.
+
 struct Job {
   JobId id;
   Uid uid{};
   std::uint32_t gid = 0;
   std::vector<std::uint32_t> groups;
   PlacePolicy place = PlacePolicy::automatic;
-  std::uint32_t max_processes = 200'000;
+  // The largest shot has 100,000 needs that each wait for an attempt, and those that run have children.
+  std::uint32_t max_processes = 220'000;
   ProgramNeeds needs;
   bool has_terminal = false;  // Its first client was at one.
   std::string home;  // The machine where its first attempt began. May be empty if there can be only one.
@@ -57,13 +69,24 @@ struct Job {
   JobClock clock;             // Of the node that began it.
   // The inodes of its first client's stdout and stderr, if they are regular files and machines are apart.
   std::array<std::uint64_t, 2> clients_files{};
+  bool has_result = false;    // That stdout is one: see ClientLayout.
   std::uint32_t attempt = 0;  // From 1 under `vp run --retry`, and otherwise 0.
   std::string receipts;       // If it has attempts: the folder that they share for `need -o`.
+  std::vector<Redo> redos;    // Of this attempt and the earlier ones.
   std::string added_to_path;  // The folder of `need`, if the node that began it has put that on its PATH.
   std::string account;        // Whose share of the farm its needs use. Empty for the default one.
   ModelsPrograms
       earlier_programs;  // Those that its earlier attempts ran. They bind it if its model has gone.
-  std::vector<std::int64_t> earlier_ends_ms;  // Since 1970, of the attempts before it. The last comes first.
+  // The machine whose disks `local_places` mean. Empty if it takes no work, so that the job has none.
+  std::string submitted_on;
+  bool has_jury = false;  // It came from a workstation, so no one machine is its model: see likeness/jury.h.
+  bool may_overlap = false;  // These two are as in JobRecord.
+  std::vector<JobId> overlapped;
+  std::optional<std::uint32_t> ticket_stamp;  // See daemon/ticket_jobs.h.
+  // The `began_ns` of the attempt that began its model's log, which is 0 if it keeps none, and how the
+  // earlier attempts have left that.
+  std::int64_t model_log_since_ns = 0;
+  ModelLogState model_log = ModelLogState::none;
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
@@ -77,7 +100,7 @@ struct UserIds {
 };
 
 constexpr bool may_signal_anybody(const SignalInfo& info) {
-  return info.rights ? info.rights->may_signal_anybody : info.uid == root_uid;
+  return info.rights ? info.rights->may_signal_anybody : info.uid == root_uid || info.is_from_operator;
 }
 
 // Linux's rule. A session never spans two jobs, so a sender without `rights` gains nothing from sharing one.
@@ -128,7 +151,8 @@ struct Kill {
   // because it is in the background gets SIGTERM instead.
   bool interrupt = false;
   ViewNumber begun_in =
-      0;  // A view from the start of the call, the same in all its attempts. 0 for this one.
+      0;              // A view from the start of the call, the same in all its attempts. 0 for this one.
+  JobId senders_job;  // Empty if no process sends it.
 };
 
 struct ForkOptions {
@@ -195,21 +219,18 @@ struct WaitFor {
   std::vector<std::uint32_t> skipped_threads;  // In order.
 };
 
-// A failure or a deadline has ended a need. The news goes to the need's parent with its status, and on to
-// that one's parent if it fails in its turn. See journal/lost-work.md.
-enum class Loss : std::uint8_t { none, by_failure, by_deadline };
-
 struct Waited {
   Pid pid;
   Status status;
   Usage usage;
   bool may_have_changed_room = false;  // It is a need, whose command may have run on more than one node.
-  bool shares_stop = false;  // It has stopped, by a signal that may have been sent to its parent too.
-  NodeId node = no_node;     // Where it was then.
-  Loss loss = Loss::none;
+  bool shares_stop = false;      // It has stopped, by a signal that may have been sent to its parent too.
+  NodeId node = no_node;         // Where it was then.
+  bool stands_for_need = false;  // It is one, or has run one, or was to.
+  Uid user{};                    // Its real one, if it has ended.
 };
 
-enum class RunState : std::uint8_t { running, sleeping, stopped, zombie, queued };
+enum class RunState : std::uint8_t { running, sleeping, stopped, zombie, queued, held };
 
 struct ProcessRow {
   Pid pid;
@@ -223,6 +244,7 @@ struct ProcessRow {
   Duration born{};                // On the wall clock.
   Box<NeedFacts> need;            // If it is an attempt that has yet to begin.
   bool is_beside_output = false;  // Its node holds the stdout of its job's client, or has bytes for that.
+  Box<std::vector<std::uint64_t>> outputs;  // As in its Undertaking, if that has any.
 };
 
 struct Listing {

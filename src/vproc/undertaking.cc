@@ -18,7 +18,7 @@ bool Undertaking::may_inherit(const Share& share) const {
 }
 
 void Undertaking::charge_to(MemoryAccount& account) {
-  std::size_t bytes = 0;
+  std::size_t bytes = outputs.size() * sizeof(std::uint64_t);
   for (const std::string& pledge : pledges) bytes += pledge.capacity();
   cost.charge = std::make_shared<Charge>(&account, bytes);
 }
@@ -33,7 +33,7 @@ void Undertaking::note_fifo(std::string_view path, bool is_made) {
 Undertaking Undertaking::fork(Pid child) {
   const std::string name = encode(child);
   const std::uint64_t ticket = XXH3_64bits(name.data(), name.size());
-  Undertaking childs{.outside_pipes = outside_pipes, .own_fifos = own_fifos};
+  Undertaking childs{.outside_pipes = outside_pipes, .own_fifos = own_fifos, .outputs = outputs};
   for (Share& share : shares) {
     share.tickets ^= ticket;
     childs.shares.push_back({share.runner, ticket});

@@ -70,6 +70,7 @@ class Vproc {
   virtual std::optional<SignalInfo> take_signal() = 0;
   // For sigpending and sigwait: whatever the mask and the dispositions.
   virtual SignalMask pending() const = 0;
+  virtual std::size_t pending_count() const = 0;
   virtual std::optional<SignalInfo> take_signal_in(SignalMask wanted) = 0;
   // PR_SET_PDEATHSIG: what the process gets when its parent ends, wherever either runs. 0 is none.
   virtual void set_parent_death_signal(int signal) = 0;
@@ -81,7 +82,8 @@ class Vproc {
 
   // Calls that may need other nodes. Start one at a time, then ask `take_result` at once and on each
   // run until it has the answer. The answer travels with the process if it moves before taking it.
-  virtual void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}) = 0;
+  virtual void kill(Scope target, int signal, std::optional<std::uint64_t> value = {},
+                    SignalForm form = {}) = 0;
   // Signals different processes side by side, so that many cost one round trip.
   virtual void kill_each(std::vector<std::uint32_t> pids, int signal) = 0;
   virtual void setpgid(std::uint32_t pid, std::uint32_t pgid) = 0;  // 0 as in Unix.

@@ -5,6 +5,7 @@
 
 #include "files/real_files.h"
 #include "files/standard_devices.h"
+#include "frames/outcomes.h"
 #include "native/native_host.h"
 #include "node/node.h"
 #include "shell/host.h"
@@ -44,6 +45,7 @@ class LoneNode {
   Streams streams_;
   NativeHost programs_;
   ShellHost shell_;
+  frames::Outcomes outcomes_{node_.kernel(), files_};
   StandardDevices devices_;
   ClientStreams terminal_;  // Other inherited descriptors are plain files, which real programs use directly.
   std::unique_ptr<Attachment> attachment_;

@@ -167,12 +167,12 @@ TEST_F(Liar, IsDismissedIfServingItThrows) {
 TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same lies in every run.
   for (int lies = 0; lies < 20'000; ++lies) {
-    lie_in_any_of<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile,
-                  b::AdoptPipe, b::PollIo, b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags,
-                  b::SetParentDeathSignal, b::SetUser, b::AddNotice, b::Note, b::TookSignal, b::TakeSignal,
-                  b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe, b::Call, b::BecomeShell,
-                  b::Exit, b::AddUsage, b::Finished, b::MoveReply, b::WantChunk, b::Chunk, b::WantAllowance,
-                  b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::LogDescribed, b::OpenTerminal,
+    lie_in_any_of<b::GiveBack, b::OfferPipe, b::ListHomes, b::FindFile, b::AdoptFile, b::AdoptPipe, b::PollIo,
+                  b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags, b::SetParentDeathSignal,
+                  b::SetUser, b::AddNotice, b::Note, b::TookSignal, b::TakeSignal, b::Raise, b::Identify,
+                  b::Fork, b::Wait, b::WhichEnded, b::Probe, b::Call, b::BecomeShell, b::Exit, b::AddUsage,
+                  b::Finished, b::MoveReply, b::WantChunk, b::Chunk, b::WantAllowance, b::WroteBehind,
+                  b::Borrow, b::ReadBorrowed, b::PipeUsers, b::LogDescribed, b::OpenTerminal,
                   b::TerminalSignal, b::NoteLock, b::SeekKeeper, b::Metered, b::Stays, b::Weighed,
                   b::VisitHome, b::Halted, b::WroteAstray, b::Copied>(random);
     if (ends.contains(liars_user) || liar().channel == nullptr) start(liars_user);

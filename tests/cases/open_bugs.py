@@ -1,4 +1,4 @@
-"""Reads open.txt, the list of open bugs. As a program, it holds the README's known issues and their count to that list."""
+"""Reads open.txt, the list of open bugs. As a program, it holds the known issues, and the README's count of them, to that list."""
 import re
 import sys
 from pathlib import Path
@@ -24,7 +24,7 @@ def exists(test):
 
 def complaints():
     bugs, readme = read(), (TOP / "README.md").read_text()
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    section = (TOP / "docs/known-issues.md").read_text()
     described = [bug for names in re.findall(r"^- .*\(((?:[a-z]+-\d+(?:, )?)+)\)$", section, re.M) for bug in names.split(", ")]
     if described != list(bugs):
         yield f"The known issues are {described}, but the open bugs are {list(bugs)}."

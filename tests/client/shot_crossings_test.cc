@@ -5,7 +5,9 @@
 
 #include <deque>
 #include <fstream>
+#include <map>
 #include <random>
+#include <set>
 
 #include "roaming_client.h"
 
@@ -54,8 +56,8 @@ class ShotCrossings : public testing::Test {
   }
   NodeId any_node() { return static_cast<NodeId>(1 + random() % nodes); }
 
-  // `moves` of the shot's processes are moved beforehand, and perhaps its first.
-  std::int64_t crossings_of_a_ctrl_c(int moves, bool moves_first) {
+  // `moves` of the shot's workers are moved beforehand, and perhaps its first.
+  RoamingClient& launch(int moves = 0, bool moves_first = false) {
     RoamingClient& client = clients.emplace_back(cluster);
     client.round_trip = has_own_node ? 0s : 2 * crossing;
     packets = 0;
@@ -64,10 +66,19 @@ class ShotCrossings : public testing::Test {
     packets_of_launch = packets;
     const std::vector<ProcessRow> rows = list(client.job.value());
     EXPECT_GT(rows.size(), 18000U);
-    for (int i = 0; i < moves; ++i) move(rows[random() % rows.size()].pid);
+    for (int moved = 0; moved < moves;) {
+      const Pid pid = rows[random() % rows.size()].pid;
+      if (pid == leader_of(*client.job)) continue;
+      move(pid);
+      ++moved;
+    }
     if (moves_first) move(leader_of(*client.job));
     cluster.run_for(1200ms);
+    return client;
+  }
 
+  std::int64_t crossings_of_a_ctrl_c(int moves, bool moves_first) {
+    RoamingClient& client = launch(moves, moves_first);
     const Duration pressed = cluster.now();
     packets = 0;
     client.press_ctrl_c();
@@ -94,7 +105,13 @@ TEST_F(ShotCrossings, AreElevenWithOneMoreForMovedWorkersAndTwoForAMovedRoot) {
 
 class ShotCrossingsOnGrid : public ShotCrossings {
  protected:
-  ShotCrossingsOnGrid() : ShotCrossings(1, 4ms) {}  // So a Ctrl-C is over before lazy messages leave.
+  ShotCrossingsOnGrid() : ShotCrossings(1, 4ms) {}
+
+  void slow_down(Duration each_way) {
+    sim::Weather weather = cluster.network().weather();
+    weather.between_machines = each_way;
+    cluster.network().set_weather(weather);
+  }
 };
 
 TEST_F(ShotCrossingsOnGrid, AreTwelveOrEightFromANodesOwnMachineWithFewPackets) {
@@ -107,6 +124,43 @@ TEST_F(ShotCrossingsOnGrid, AreTwelveOrEightFromANodesOwnMachineWithFewPackets) 
   EXPECT_LE(crossings_of_a_ctrl_c(0, true), 14);
   has_own_node = true;
   EXPECT_LE(crossings_of_a_ctrl_c(0, false), 8);
+
+  RoamingClient& client = launch();
+  slow_down(28ms);
+  packets = 0;
+  client.press_ctrl_c();
+  EXPECT_EQ(client.await_end(10s), Status::exited(130));
+  EXPECT_LT(packets, 1500) << "on a slow network";
+}
+
+TEST_F(ShotCrossingsOnGrid, OnlyASilentRelayIsGoneRoundAndThatBeforeAnswersAreDue) {
+  constexpr int row = 32;
+  NodeId sender = no_node;
+  std::set<NodeId> visited_round;
+  Duration pressed = Duration::max();
+  cluster.observe([&](const sim::Sent& sent) {
+    if (sent.name == "Visit" && sent.from.node == sender && cluster.now() - 50ms > pressed)
+      visited_round.insert(sent.to);
+  });
+  ASSERT_TRUE(cluster.await_ready());
+  cluster.run_for(2s);
+  RoamingClient& client = launch();
+  sender = client.job->origin();
+  std::map<int, std::set<NodeId>> rows;
+  for (const ProcessRow& process : list(*client.job))
+    rows[number_of(process.node) / row].insert(process.node);
+  for (const int spared : {0, nodes / row, number_of(sender) / row}) rows.erase(spared);
+  const auto& [its_row, behind_it] =
+      *std::ranges::max_element(rows, {}, [](const auto& entry) { return entry.second.size(); });
+  const auto silent = static_cast<NodeId>(its_row * row + number_of(sender) % row);
+  cluster.pause(silent);
+  pressed = cluster.now();
+  client.press_ctrl_c();
+  cluster.run_for(140ms);
+  EXPECT_TRUE(std::ranges::includes(visited_round, behind_it));
+  for (const NodeId node : visited_round) EXPECT_EQ(number_of(node) / row, its_row);
+  cluster.resume(silent);
+  EXPECT_EQ(client.await_end(10s), Status::exited(130));
 }
 
 }  // namespace

@@ -72,8 +72,12 @@ TEST(Steering, OnlyItsUserAndOperatorsChangeAJobAndOnlyOperatorsGoAboveZero) {
   const room::JobSettings settings = steer(cluster, job, {}).value().settings;
   EXPECT_EQ(settings.priority.value, -100);
   EXPECT_EQ(settings.cores.value, 3U);
+  FrameClient starter(cluster, NodeId{1});
+  const CallId call = starter.start(StartJob{.launch = shell_text("sleep 1")});
+  const JobId attached = std::get<Attached>(starter.await<JobEvent>(call, Kind::item).value()).job;
   cluster.run_for(100s);
-  EXPECT_EQ(error_of(root_uid, SteerJob{job, {.priority = 1}}), Error::refused);
+  EXPECT_EQ(error_of(root_uid, SteerJob{attached, {.priority = 1}, 3}), Error::refused);
+  EXPECT_EQ(error_of(root_uid, SteerJob{job, {.priority = 1}, 3}), std::nullopt);  // It may be resumed.
 }
 
 TEST(Steering, NoChangeIsConfirmedWhileACoordinatorThatMayYetGrantRoomIsSilent) {

@@ -111,7 +111,8 @@ class Rig(Cluster):
             if "--scratch" not in options:
                 options += ["--scratch", self.plain / "scratch"]
             subprocess.run([VP, "cluster", "plan", self.root / "farm", *map(address, self.machines), "--nodes-each",
-                            str(nodes_each), "--refreshable", "fuse", *options], check=True, stdout=subprocess.DEVNULL, umask=0o022)
+                            str(nodes_each), "--refreshable", "fuse", "--ignore", "fuse", *options],
+                           check=True, stdout=subprocess.DEVNULL, umask=0o022)
             for config in self.root.glob("farm/*/private/node-*.toml"):
                 config.write_text(f"{settings}\n{config.read_text()}")
             self.power_on(*self.machines)

@@ -69,14 +69,29 @@ class Rules(AccessTest):
         self.assertRan(self.from_workstation({**tickets[CAROL], "VP_NODE": "1"}, "run", "-c", "echo ran"), 1, "", "may not run jobs")
         self.assertRan(self.from_workstation({**tickets[ALICE], "VP_NODE": "1"}, "run", "-c", "echo ran"), 0, "ran\n")
 
-    def test_members_of_the_operator_groups_steer_the_farm_and_signal_nobody_else(self):
+    def test_members_of_the_operator_groups_steer_the_farm_and_act_on_any_job(self):
         victim = self.job("read line", user=ALICE)
+        self.assertRan(self.rig.vp("kill", "--job", victim.job, user=BOB, node=1), 1, "", "not permitted")
         self.assertRan(self.rig.vp("count", "nuke", 3, user=BOB, node=1), 1, "", "only root")
         self.configure(1, f'operator_groups = ["{BOB}"]')
         self.rig.must("count", "nuke", 3, user=BOB, node=1)
         self.assertRan(self.rig.vp("count", "nuke", "--remove", user=CAROL, node=1), 1, "", "only root")
         self.assertRan(self.from_workstation({**self.ticket(BOB), "VP_NODE": "1"}, "count", "nuke", "--remove"), 0, "")
-        self.assertRan(self.rig.vp("kill", "--job", victim.job, user=BOB, node=1), 1, "", "not permitted")
+        for words in (["migrate", victim.job, 2], ["attach", victim.job], ["run", "-c", f"kill {victim.job}"]):
+            self.assertRan(self.rig.vp(*words, user=BOB, node=1), 1, "", "(?i)not permitted")
+        self.assertRan(self.rig.vp("kill", "--job", victim.job, user=CAROL, node=1), 1, "", "not permitted")
+        self.rig.must("kill", victim.job, user=BOB, node=1)
+        self.assertRan(self.rig.vp("wait", victim.job), 143, "", f"an operator, user {BOB}, sent SIGTERM")
+
+        job = int(self.rig.must("run", "-d", "--retry", 0, "-c", "id -u; [ $VP_ATTEMPT = 2 ] || sleep 1000", user=ALICE, node=1))
+        eventually(lambda: self.rig.vp("logs", job).stdout, "the job to begin")
+        for name in ("STOP", "CONT", "KILL"):
+            self.rig.must("kill", "-s", name, "--job", job, user=BOB, node=1)
+        self.assertRan(self.rig.vp("wait", job), 137, "", f"(?s){BOB}, sent SIGCONT.*{BOB}, sent SIGKILL.*{BOB}, sent SIGSTOP")
+        self.assertRan(self.rig.vp("resume", job, user=CAROL, node=1), 1, "", "not permitted")
+        self.rig.must("resume", job, user=BOB, node=1)
+        self.assertRan(self.rig.vp("wait", job), 0, "", f"an operator, user {BOB}, resumed the job")
+        self.assertEqual(self.rig.must("logs", job), f"{ALICE}\n" * 2)
 
     def test_a_bad_configuration_changes_nothing(self):
         self.configure(1, 'allow_users = ["no such user"]')

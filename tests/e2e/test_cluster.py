@@ -163,7 +163,10 @@ class Lifecycle(FolderTest):
         job = cluster.ask("jobs")[0]["job"]
         cluster.admin("down", "--keep")
         shutil.rmtree(cluster.folder / "private/etcd3.data")  # Only etcd1 has the status now, and it stays down.
-        self.assertIn("only while both other members run", cluster.vp("cluster", "restart", "etcd2", "etcd3").stderr)
+        self.assertIn("run: vp cluster vouch", cluster.vp("cluster", "restart", "etcd2", "etcd3").stderr)
+        self.assertIn("only while both other members run", (cluster.folder / "private/logs/etcd3.log").read_text())
+        cluster.admin("restart", "etcd1")
+        cluster.admin("vouch", cluster.folder / "private/etcd2.json")
         cluster.admin("up")
         cluster.admin("kill", "etcd1")
         cluster.admin("restart", "1-3")

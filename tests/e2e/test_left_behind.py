@@ -20,33 +20,41 @@ class LeftBehind(TiesTest):
             self.assertRan(done, 0, FRAMES.replace("\n", f"{take}\n"))
             self.assertGreaterEqual(len(set(done.stderr.split())), 3)
 
-    def test_the_parent_goes_to_whatever_its_child_has_made_or_changed_on_a_disk(self):
+    def test_whatever_a_child_makes_or_changes_on_a_disk_is_at_home_and_ties_nobody(self):
         self.rig.sh("ln -sfn ../disk cache")
+        listing = "find cache/ -mindepth 1 -printf '%P %y %m %s\\n' | sort"
         for there in ("echo new >cache/a", "mkdir cache/a", "ln -s x cache/a", "mv cache/old cache/a", "echo more >>cache/old",
                       "chmod 600 cache/old"):
             with self.subTest(there):
-                self.rig.on(2).sh("rm -rf cache/*; echo old >cache/old", user=USER)
-                self.assertRan(self.away(there, "hostname; migrate 3", user=USER), 1, "render2\n", "tied to machine 198.18.0.2")
-                self.assertEqual(self.rig.sh("ls -A cache/").stdout, "")
+                before, _ = (self.rig.on(n).sh(f"rm -rf cache/*; echo old >cache/old; {listing}", user=USER).stdout for n in (1, 2))
+                self.assertRan(self.away(there, "migrate 3; hostname", user=USER), 0, "render3\n", "^$")
+                self.assertNotEqual(self.rig.on(1).sh(listing).stdout, before)
+                self.assertEqual(self.rig.on(2).sh(listing).stdout, before)
+
+    def test_the_parent_goes_to_the_queue_that_its_child_has_made(self):
+        self.addCleanup(self.rig.on(2).sh, "ipcrm --all=msg")
+        self.assertRan(self.away("ipcmk -Q >/dev/null", "hostname; migrate 3"), 1, "render2\n", "tied to machine 198.18.0.2")
 
     def test_what_a_killed_child_has_left_out_of_reach_is_told_before_its_job_ends(self):
-        self.write("there", "echo $$; read _; echo pixels >../disk/out; kill -9 $$")
+        self.addCleanup(self.rig.on(2).sh, "ipcrm --all=msg")
+        self.write("there", "echo $$; read _; ipcmk -Q >/dev/null; kill -9 $$")
         client = self.held("-c", f"cd /run; (cd {self.rig.files}; dash there); :", node=1)
         job = self.rig.process(client.pid)["job"]
         self.assertFree(client.pid, to=2)
         client.send("\n")
-        self.assertRegex(self.rig.vp("wait", job).stderr, "disk/out was left on machine 198.18.0.2")
+        self.assertRegex(self.rig.vp("wait", job).stderr, "message queue.* was left on machine 198.18.0.2")
 
-    def test_the_parent_goes_to_what_a_living_process_uses(self):
+    def test_the_parent_finds_what_a_living_process_writes_on_a_disk(self):
         there = f"exec 3>../disk/log; echo early >&3; {{ {until_there_is('returned')}; echo late >&3; : >logged; }} &"
         done = self.away(there, f": >returned; {until_there_is('logged')}; sleep 0.5; cat ../disk/log")
         self.assertRan(done, 0, "early\nlate\n", "^$")
 
     def test_what_a_living_process_uses_is_named_if_the_parent_cannot_go_to_it(self):
-        self.write("there", f"exec 3>../disk/log; {until_there_is('waited')} & echo early >&3; {until_there_is('tied')}")
-        done = self.rig.vp("run", "-c", "(migrate 2; dash there) & : >../disk/tie; : >tied; wait; : >waited", node=1)
-        self.assertRan(done, 1, "", "disk/log was left on machine 198.18.0.2.*tied")
-        self.assertEqual(self.rig.on(2).sh("cat ../disk/log").stdout, "early\n")
+        self.addCleanup(self.rig.on(2).sh, "ipcrm --all=msg")
+        self.write("there", f"ipcmk -Q >/dev/null; {until_there_is('waited')} & {until_there_is('tied')}")
+        done = self.rig.vp("run", "-c", "(migrate 2; dash there) & exec 3>../disk/tie; : >tied; wait; : >waited", node=1)
+        self.assertRan(done, 1, "", "message queue.* was left on machine 198.18.0.2.*tied")
+        self.assertIn("0x", self.rig.on(2).sh("ipcs -q").stdout)
 
     def test_a_caller_that_cannot_go_to_its_jobs_socket_is_told_why(self):
         self.write("server.py", "import socket, sys\ns = socket.socket(socket.AF_UNIX)\ns.bind('\\0farm')\ns.listen()\n"
@@ -63,7 +71,7 @@ class Scratch(TiesTest):
     rig_options = {"nfs": True}
 
     def folders(self):
-        return [name for name in os.listdir(self.rig.plain / "scratch") if name not in ("tmp", "var-tmp")]
+        return [name for name in os.listdir(self.rig.plain / "scratch") if name not in ("tmp", "var-tmp", ".vp-shared")]
 
     def test_each_job_has_a_private_folder_until_it_ends(self):
         done = self.rig.vp("run", "-c", 'stat -c "%a %u" $TMPDIR; mkdir $TMPDIR/d; touch $TMPDIR/d/f; chmod 0 $TMPDIR/d',

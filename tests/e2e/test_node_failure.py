@@ -88,12 +88,16 @@ time.sleep(1000)""")
 
     def test_a_second_ctrl_c_does_not_wait_behind_the_first(self):
         client = self.launch("trap 'echo caught' INT\n" + child_on(VICTIM, "sleep 1000")
-                             + "while :; do wait $child; [ $? = 137 ] && echo collected; done")
+                             + "while :; do wait $child; [ $? = 137 ] && : >collected; done")
         self.crash(VICTIM)
         client.signal(signal.SIGINT)
         client.expect("caught\n")
         client.signal(signal.SIGINT)
-        self.assertEqual(client.finish(), (137, ""))
+        status, rest = client.finish()
+        self.assertEqual((status, rest), (RETRYABLE, ""))
+        self.assertNotEqual(self.cluster.ask("nodes")[VICTIM - 1]["state"], "down")
+        self.assertEqual(self.cluster.vp("wait", client.job).returncode, 137)
+        self.assertFalse((self.cluster.files / "collected").exists())
 
 
 class Answers(FaultTest):

@@ -1,5 +1,6 @@
-"""The Debian package, unpacked into a scratch folder."""
+"""The packages, unpacked into a scratch folder."""
 import gzip
+import re
 import subprocess
 import tempfile
 import unittest
@@ -43,6 +44,33 @@ class Package(unittest.TestCase):
                 COMP_WORDS=(vp {' '.join(words)}) COMP_CWORD={len(words)}
                 _vp vp "${{COMP_WORDS[-1]}}" "${{COMP_WORDS[-2]}}"; echo "${{COMPREPLY[@]}}" """).split()
         self.assertEqual(complete("mi"), ["migrate"])
-        self.assertEqual(complete("cluster", "res"), ["resume", "restart"])
+        self.assertEqual(complete("cluster", "res"), ["resume", "restart", "restore"])
         self.assertEqual(complete("cluster", "up", "--n"), ["--nodes", "--no-work", "--need"])
         self.assertEqual(complete("kill", "-s", "US"), ["USR1", "USR2"])
+
+
+class OtherSystems(unittest.TestCase):
+    def test_the_programs_need_nothing_that_rocky_9_lacks(self):
+        newest = {"GLIBC": (2, 34), "GCC": (7, 0, 0), "OPENSSL": (3, 0, 0)}
+        libraries = {"ld-linux-x86-64.so.2", "libc.so.6", "libm.so.6", "libgcc_s.so.1", "libssl.so.3", "libcrypto.so.3"}
+        for program in ("vp", "vpd", "vsh"):
+            headers = subprocess.check_output(["objdump", "-p", Path(VP).with_name(program)], text=True)
+            if "libstdc++" in headers and b"__asan_init" in Path(VP).read_bytes():
+                self.skipTest("a sanitized build is not shipped")
+            self.assertLessEqual(set(re.findall(r"NEEDED +(\S+)", headers)), libraries, program)
+            versions = re.findall(r"^ +0x\w+ 0x\w+ \d+ ([A-Z]+)_(\S+)$", headers, re.MULTILINE)
+            self.assertIn(("GLIBC", "2.34"), versions)
+            for library, version in versions:
+                self.assertLessEqual(tuple(map(int, version.split("."))), newest[library], f"{program} needs {library}_{version}")
+
+    def test_the_rpm_has_the_tarballs_files_and_asks_for_its_libraries(self):
+        with tempfile.TemporaryDirectory(prefix="vp-") as folder:
+            def output(*words):
+                return subprocess.check_output(words, text=True).splitlines()
+            (rpm,), (tarball,) = (output(ROOT / f"packaging/build-{kind}", Path(VP).parents[1], folder) for kind in ("rpm", "tarball"))
+            query = ("rpm", "--dbpath", folder, "--query", "--package", rpm)
+            files = {"/" + name.partition("/")[2] for name in output("tar", "-tf", tarball) if not name.endswith("/")}
+            self.assertLessEqual({"/usr/bin/vpd", "/usr/bin/need", "/usr/lib/systemd/system/vpd.service"}, files)
+            self.assertLessEqual({name.replace("share/vproc/python", "lib/python3.9/site-packages") for name in files},
+                                 set(output(*query, "--list")))
+            self.assertIn("libssl.so.3()(64bit)", output(*query, "--requires"))

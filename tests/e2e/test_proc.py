@@ -149,21 +149,25 @@ class Tools(Scripts, ClusterTest):
 class NoVerdict(ClusterTest):
     nodes = 5
 
-    def test_a_listing_fails_and_its_reader_can_be_killed(self):
+    def test_a_listing_waits_and_its_reader_can_be_killed(self):
         # The loss of a coordinator as well as the store would freeze every node.
         silent = max(row["node"] for row in self.cluster.ask("nodes") if row["role"] != "coordinator")
         client = self.job(f"""{{ migrate {silent}; echo ready; sleep 1000; }} &
             read go
             timeout -s KILL 1 ps; echo killed $?
-            ps >/dev/null || echo failed &
-            (echo /proc/[0-9]*); echo pattern $?; wait $!; echo done""", "--place", "here", node=1)
+            {{ ps >/dev/null; echo listed $?; }} &
+            (echo /proc/[0-9]*); echo pattern $?; sleep 2; echo done; wait $!""", "--place", "here", node=1)
         client.expect("ready\n")
-        for row in self.cluster.ask("cluster", "status"):
-            if row["name"].startswith("etcd") or row["node"] == silent:  # With no store, no node is declared dead.
-                os.kill(row["pid"], signal.SIGSTOP)
-                self.addCleanup(os.kill, row["pid"], signal.SIGCONT)
+        # With no store, no node is declared dead.
+        paused = [row["pid"] for row in self.cluster.ask("cluster", "status") if row["name"].startswith("etcd") or row["node"] == silent]
+        for pid in paused:
+            os.kill(pid, signal.SIGSTOP)
+            self.addCleanup(os.kill, pid, signal.SIGCONT)
         client.send("\n")
-        self.assertCountEqual(client.expect(r"(?s)\A(.*)done\n")[1].splitlines(), ["killed 137", "failed", "pattern 75"])
+        self.assertCountEqual(client.expect(r"(?s)\A(.*)done\n")[1].splitlines(), ["killed 137", "pattern 75"])
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+        client.expect("listed 0\n")
 
 
 class Settings(Scripts, ClusterTest):

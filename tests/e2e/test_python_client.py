@@ -43,9 +43,35 @@ class Client(ClusterTest):
         job = self.farm.start("exit $((2 - VP_ATTEMPT))", retry=0)
         self.assertEqual(self.farm.wait(job).status, 1)
         successor = self.farm.resume(job)
-        self.assertEqual((self.farm.wait(successor).status, self.farm.resume(job)), (0, successor))
-        with self.assertRaisesRegex(vproc.Refused, "--retry"):
-            self.farm.resume(self.farm.start("true"))
+        self.assertEqual(self.farm.wait(successor).status, 0)
+        third = self.farm.resume(job)
+        self.assertEqual((self.farm.wait(job).job, third in (job, successor)), (third, False))
+        with self.assertRaisesRegex(vproc.Refused, "--detach"):
+            self.farm.resume(int(self.farm.run("echo $$").stdout))
+
+    def test_a_shot_is_followed_by_its_name_and_has_the_environment_that_it_was_given(self):
+        first = self.farm.start("until [ -e cached ]; do sleep 0.05; done")
+        shot = "need --each 1-3 --name f --log 'f.{}.log' sh -c 'echo $SHOW ${HOME-homeless}; [ {} != 2 ]'"
+        job = self.farm.start(shot, name="py010", after=first, after_any=[first], env={"SHOW": "dragon", "PATH": "/usr/bin:/bin"})
+        self.assertEqual(self.farm.status("py010").state, "queued")
+        self.write("cached", "")
+        self.assertEqual(self.farm.wait("py010").job, job)
+        status = self.farm.status(job)
+        self.assertEqual((status.frames, status.done, status.unfinished), (3, 2, ["f.2"]))
+        self.assertEqual([frame.name for frame in self.farm.frames("py010", "failed", latest=True)], ["f.2"])
+        self.assertEqual((self.farm.logs(job, "f.2"), self.farm.frames()), ("dragon homeless\n", []))
+
+    def test_frames_are_requeued_skipped_and_redone(self):
+        job = self.farm.start("need --each 1-3 --name m --hold -o 'm.{}' sh -c '[ {} = 1 ] || [ -e m.mended ] && echo >>m.{}'")
+        eventually(lambda: (status := self.farm.status(job)).held == 2 and status.done == 1, "two frames to be held")
+        self.farm.skip(job, "m.3")
+        self.write("m.mended", "")
+        self.farm.requeue(job, "m.2")
+        self.assertEqual(self.farm.wait(job).status, 0)
+        self.assertEqual([frame.state for frame in self.farm.frames(job, latest=True)], ["done", "done", "skipped"])
+        self.farm.wait(self.farm.resume(job, redo=["m.1", "m.3"]))
+        self.assertEqual([len(Path(f"m.{n}").read_text()) for n in (1, 2, 3)], [2, 1, 1])
+        self.assertEqual(self.farm.status(job).done, 3)
 
     def test_output_keeps_its_bytes(self):
         header = b"\x89PNG\r\n\x1a\n\r"

@@ -107,7 +107,7 @@ class Run(ClusterTest):
     def test_misuse_is_status_2(self):
         for words in (["run"], ["run", "--grace", "-1", "true"], ["run", "--place", "mars", "true"], ["frobnicate"],
                       ["run", "--bogus", "true"], ["run", "--bogus", "-c", "true"], ["kill"], ["kill", "abc"],
-                      ["kill", "-s", "NOPE", "7"], ["ps", "--job", "x"], ["migrate", "7"], ["wait"], []):
+                      ["kill", "-s", "NOPE", "7"], ["ps", "--pid", "x"], ["ps", "--job", "0"], ["migrate", "7"], ["wait"], []):
             with self.subTest(words):
                 self.assertRan(self.cluster.vp(*words), 2, "", r"\S")
 

@@ -11,9 +11,9 @@ class WhatTies(TiesTest):
     def test_a_real_program_is_tied_for_as_long_as_the_thing_lasts(self):
         cases = {
             "made /dev/shm/d": ("os.mkdir('/dev/shm/d')", "os.rmdir('/dev/shm/d')"),
-            "made .*/disk/new": ("os.symlink('x', '../disk/l'); os.rename('../disk/l', '../disk/new')", "os.remove('../disk/new')"),
-            "made .*/disk/a": ("open('../disk/a', 'w').close()", "os.remove('../disk/a')"),
-            "made .*/disk/b": ("os.symlink('../disk', 'link'); open('link/b', 'w').close()", "os.remove('link/b')"),
+            "made /dev/shm/new": ("os.symlink('x', '/dev/shm/l'); os.rename('/dev/shm/l', '/dev/shm/new')", "os.remove('/dev/shm/new')"),
+            "made /dev/shm/b": ("os.symlink('/dev/shm', 'link'); open('link/b', 'w').close()", "os.remove('link/b')"),
+            "has .*/disk/a open": ("f = open('../disk/a', 'w')", "f.close()"),
             "working directory is /run": ("here = os.getcwd(); os.chdir('/' + 'run')", "os.chdir(here)"),
             "has /run/c .deleted. open": ("f = open('/run/c', 'w'); os.remove('/run/c'); r, w = os.pipe()\n"
                                           "if not os.fork(): os.close(w); os.read(r, 1); os._exit(0)", "os.close(w); os.wait()"),
@@ -44,7 +44,8 @@ class WhatTies(TiesTest):
     def test_a_managed_shell_is_tied_for_as_long_as_the_thing_lasts(self):
         self.rig.sh("echo scene >/run/older")
         cases = {"made /dev/shm/a": (": >/dev/shm/a", "rm /dev/shm/a"),
-                 "made .*/disk/tmp": ("d=$(mktemp -dp ../disk)", "rmdir $d"),
+                 "System V message queue": ("ipcmk -Q >/dev/null", "ipcrm --all=msg"),
+                 "has .*/disk/a open": ("exec 3>../disk/a", "exec 3>&-"),
                  "working directory is /run": ("cd /run", "cd $OLDPWD"),
                  "has /run/older open": ("exec 3</run/older", "exec 3<&-"),
                  "has /run/b open": ("exec 3>/run/b; rm /run/b", "exec 3>&-")}
@@ -60,7 +61,7 @@ class WhatTies(TiesTest):
         frames = "for i in 1 2 3 4 5 6 7 8; do hostname & done; wait; echo"
         for shell in ("vsh", "bash"):
             with self.subTest(shell):
-                done = self.rig.must("run", shell, "-c", f"d=$(mktemp -dp ../disk); {frames}; rmdir $d; {frames}", node=1)
+                done = self.rig.must("run", shell, "-c", f"d=$(mktemp -dp /dev/shm); {frames}; rmdir $d; {frames}", node=1)
                 tied, free = (set(part.split()) for part in done.split("\n\n")[:2])
                 self.assertEqual(tied, {"render1"})
                 self.assertGreater(len(free), 1)
@@ -120,11 +121,11 @@ print(ctypes.string_at(counters).decode())""")
         client.send("\n")
         self.assertEqual(client.finish(), (0, "counted\n"))
 
-    def test_a_local_program_goes_only_where_its_path_means_the_same(self):
+    def test_a_local_program_runs_only_where_its_job_was_submitted(self):
         for machine, program in ((1, "hostname"), (2, "hostname"), (3, "false")):
             self.rig.on(machine).sh(f"cp -p /bin/{program} ../disk/program")
         done = self.script("#!/bin/bash\nfor i in {1..12}; do ../disk/program & done; wait", node=1)
-        self.assertEqual((len(done.stdout.split()), set(done.stdout.split())), (12, {"render1", "render2"}))
+        self.assertEqual((len(done.stdout.split()), set(done.stdout.split())), (12, {"render1"}))
 
     def test_a_client_with_no_node_is_told_that_its_local_directory_is_not_the_jobs(self):
         workstation = self.rig.on(4)

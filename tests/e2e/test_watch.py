@@ -2,13 +2,15 @@
 import json
 import os
 import re
+import struct
 import subprocess
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 from selenium import webdriver
 
-from harness import VP, Client, ClusterTest, eventually, sleepers
+from harness import VP, Client, ClusterTest, eventually, needs_root, sleepers
 
 
 def fetch(url, method="GET"):
@@ -16,7 +18,7 @@ def fetch(url, method="GET"):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         with opener.open(urllib.request.Request(url, method=method), timeout=60) as response:
-            return response.status, response.read().decode()
+            return response.status, response.read().decode(errors="replace")
     except urllib.error.HTTPError as error:
         return error.code, error.read().decode()
 
@@ -92,7 +94,7 @@ class Metrics(WatchTest):
         self.assertEqual(status, 200)
         self.assertIn('vproc_nodes{state="up"} 4\n', text)
         self.assertIn(f'vproc_job_processes{{job_id="{self.shot.job}"}} 4\n', text)
-        self.assertEqual(re.findall(r'^vproc_node_pieces_sent_total{node="(\d)"} [1-9]', text, re.M), list("1234"))
+        self.assertEqual(re.findall(r'^vproc_node_pieces_sent_total{node="(\d)",machine=".+"} [1-9]', text, re.M), list("1234"))
 
     def test_promtool_accepts_them(self):
         self.assertRan(subprocess.run(["promtool", "check", "metrics"], input=self.cluster.must("metrics"),
@@ -236,3 +238,99 @@ class Wrangling(BrowserTest):
             self.assertIn(f"vproc_{line}\n", metrics)
         enter("name=cores", "")
         eventually(lambda: settings()[1] is None, "the limit to be lifted")
+
+
+class ShotGrid(BrowserTest):
+    nodes, up_options = 3, ("--cores", "4", "--memory", "2G")
+
+    def setUp(self):
+        """With $SCREENSHOT, each test leaves a picture there, and with $PICTURE the frames are copies of that."""
+        header = b"BM" + struct.pack("<IIIIiiHH24x", 62, 0, 54, 40, 2, 1, 1, 24)
+        picture = Path(os.environ["PICTURE"]).read_bytes() if "PICTURE" in os.environ else header + bytes(8)
+        (self.cluster.files / "picture.bmp").write_bytes(picture)
+        self.address = self.start("web").line()
+
+    def open(self, job):
+        self.browser = self.open_browser()
+        self.browser.set_window_size(1400, 1250)
+        self.browser.get(self.address)
+        self.browser.execute_script("confirm = () => true")
+        self.click(f"//tr[contains(td[1], '{job}')]//button")
+
+    def click(self, path):
+        script = "const found = document.evaluate(arguments[0], document, null, 9).singleNodeValue; return found && (found.click(), true)"
+        eventually(lambda: self.browser.execute_script(script, path), path)
+
+    def await_text(self, selector, pattern):
+        script = "return document.querySelector(arguments[0])?.innerText ?? ''"
+        eventually(lambda: re.search(pattern, self.browser.execute_script(script, selector)), pattern)
+
+    def cells(self, state):
+        return self.browser.execute_script(f"return [...document.querySelectorAll('.cells .state-{state}')].map(cell => cell.title)")
+
+    def shoot(self, name):
+        if "SCREENSHOT" in os.environ:
+            self.browser.save_screenshot(f"{os.environ['SCREENSHOT']}-{name}.png")
+
+    def test_each_frame_is_shown_once_with_its_log_and_picture(self):
+        frame = "echo '<i>frame {}'; case {} in 57) exit 3 ;; 1[5-9]? | 2??) exec sleep 1000 ;; esac; cp picture.bmp out/{04}.bmp"
+        job = self.cluster.must("run", "--detach", "--name", "sh010", "need", "--each", "1-240", "--name", "beauty", "--retry", 1,
+                                "-o", "out/{04}.bmp", "--log", "logs/{04}.log", "sh", "-c", frame).strip()
+        self.addCleanup(self.cluster.must, "kill", "--job", job)
+        self.open(job)
+        counts = r"240 frames\s+79 queued\s+12 running\s+148 done\s+1 failed\s+ETA"
+        self.await_text(".legend", counts)
+        self.assertEqual(self.cells("failed"), ["beauty.57"])
+
+        self.cluster.must("requeue", self.cluster.ask("frames", job, "--state", "running")[0]["pid"])
+        self.await_text("#jobs", r"1 failed\s*1 evicted")
+        self.await_text(".legend", counts)
+        self.await_text("#jobs", "148 of 240, 1 failed")
+
+        self.click("//*[@title='beauty.57']")
+        self.await_text(".need", r"beauty.57: failed\s+Attempt 1 on \S+: exited 3[\s\S]*<i>frame 57")
+        self.click("//*[@title='beauty.12']")
+        self.await_text(".need", r"beauty.12: done[\s\S]*out/0012.bmp[\s\S]*<i>frame 12")
+        eventually(lambda: self.browser.execute_script("return document.querySelector('.need img')?.naturalWidth"), "the picture")
+        self.shoot("240")
+
+    def test_a_held_frame_is_requeued_or_skipped(self):
+        job = self.job("need --each 1-3 --name beauty --hold sh -c '[ {} = 1 -o -e mended{} ]'")
+        self.open(job.job)
+        self.await_text(".legend", r"2 held\s+1 done")
+        (self.cluster.files / "mended2").touch()
+        for frame, verb, state in ((2, "Requeue", "done"), (3, "Skip", "skipped")):
+            self.click(f"//*[@title='beauty.{frame}']")
+            self.await_text(".need", f"beauty.{frame}: held")
+            self.click(f"//*[@class='need']//button[.='{verb}']")
+            self.await_text(".need", f"beauty.{frame}: {state}")
+        self.assertEqual(job.status(), 0)
+
+    def test_20000_frames_are_shown(self):
+        job = self.job("need --name sim true; need --each 1-20000 --name beauty sh -c '[ {} -le 500 ] || exec sleep 1000'").job
+        self.open(job)
+        self.await_text(".legend", r"20,001 frames\s+19,488 queued\s+12 running\s+501 done")
+        self.assertEqual(len(self.cells("queued")), 19488)
+        self.click("//*[@title='beauty.20000']")
+        self.await_text(".need", "beauty.20000: queued")
+        self.shoot("20000")
+
+    @needs_root
+    def test_no_file_is_shown_that_the_jobs_user_cannot_have_written(self):
+        folder, artist = self.cluster.files / "theirs", 61234
+        folder.mkdir()
+        os.chown(folder, artist, artist)
+        job = self.cluster.must("run", "--detach", "--output", "theirs/out", "-c",
+                                "cd theirs; need --each 1-2 --name f -o {}.bmp --log {}.log cp ../picture.bmp {}.bmp", user=artist).strip()
+        self.cluster.must("wait", job)
+        secret = self.cluster.files / "secret"
+        secret.write_text("root's own")
+        secret.chmod(0o600)
+        for name in ("2.bmp", "2.log"):
+            (folder / name).unlink()
+            (folder / name).symlink_to(secret)
+        for page, key, status, text in (("picture", "f.1", 200, "^BM"), ("picture", "f.2", 409, "no file that the job can have written"),
+                                        ("need", "f.2", 200, "no file that the job can have written"), ("picture", secret, 404, "no such frame")):
+            answer = fetch(self.address.replace("/?", f"/{page}?job={job}&key={key}&"))
+            self.assertEqual(answer[0], status)
+            self.assertRegex(answer[1], text)

@@ -28,6 +28,7 @@ import census
 import report
 from client import WITNESS, Clients, Mover, OutOfPatience, Run, must, vp
 from history import History, now
+from memory_watch import MemoryWatch
 from nemesis import Nemesis
 from neighbour import Neighbours
 from workloads import SCRIPTS, Episodes, uneven
@@ -161,6 +162,7 @@ def run_locally(options, size, history):
     scratch = Path(tempfile.mkdtemp(prefix="vp-faults-"))
     os.environ["VP_CLUSTER"] = str(scratch / "cluster")
     neighbours = Neighbours(history, size.neighbours, options.seed, scratch)
+    memory = MemoryWatch(scratch)
     try:
         must("cluster", "up", "--nodes", size.nodes, "--transport", options.transport, "--timeout", 300)
         workers = [row["node"] for row in json.loads(must("nodes", "--json")) if row["role"] != "coordinator"]
@@ -180,11 +182,17 @@ def run_locally(options, size, history):
         load.start()
         time.sleep(max(0, calm_until - now()))
         neighbours.start(nemesis.nodes)
+        print(f"{memory.used() / 2**30:.1f} GiB in use before the first fault", flush=True)
         nemesis.campaign(size.faults, size.seconds)
         neighbours.finish()
         load.finish()
         take_census(history, "after soak" if options.size == "soak" else "after")
+    except KeyboardInterrupt:
+        if memory.ran_short:
+            sys.exit("FAILED: the campaign was stopped, since the machine was running out of memory")
+        raise
     finally:
+        print(f"{memory.most_used() / 2**30:.1f} GiB in use at most", flush=True)
         neighbours.remove_mount()
         shutil.copytree(scratch / "cluster/private/logs", options.folder / "logs", dirs_exist_ok=True)
         history.add_logs(options.folder / "logs")

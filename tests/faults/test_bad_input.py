@@ -14,6 +14,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
 from faults import PROMISED
 from harness import PATIENCE, ClusterTest, eventually, needs_root
+from raw_client import PROTOCOL_VERSION
 
 BYSTANDER, INTRUDER = (61001, 61002) if os.getuid() == 0 else (None, None)
 TARGET = 2
@@ -63,7 +64,7 @@ class BadInput(ClusterTest):
     def setUp(self):
         self.cluster.await_all_up()
         self.daemons = self.pids()
-        self.version = next(version for version in range(9, 0, -1) if self.answers_ping(version))
+        self.version = next(version for version in range(PROTOCOL_VERSION, 0, -1) if self.answers_ping(version))
         self.bystander = self.job(RELAY_RACE, "--place", "here", node=1, user=BYSTANDER)
         self.assert_others_carry_on()
 
@@ -98,7 +99,7 @@ class BadInput(ClusterTest):
 
     def greet(self, *caller, user=INTRUDER):
         """A connection that has been welcomed, in whichever version the node speaks; or None."""
-        for version in range(1, 10):
+        for version in range(1, PROTOCOL_VERSION + 1):
             door = self.connect(user=user)
             door.sendall(frame(encode(version, *(caller or (0, 0, 0)))))
             if (next_frame(door) or b"\0")[0] == 1:

@@ -1,7 +1,10 @@
 // The ledger on the real core and membership, in the simulator.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "fates.h"
+#include "jobs/ledger/expiry.h"
 #include "sim/cluster/faults.h"
 #include "support/seeds.h"
 
@@ -93,7 +96,7 @@ class LedgerTest : public testing::Test {
 
   LedgerOptions options;
   WallTime clock_jump{};
-  std::set<std::string_view> messages;  // The kinds that have been sent.
+  std::multiset<std::string_view> messages;  // The kinds of those that have been sent.
   std::vector<JobId> abandoned;
   std::set<JobId> rerun;
   std::optional<Cluster> cluster;
@@ -187,6 +190,60 @@ TEST_F(LedgerTest, ALostLeaderIsReportedInTimeWhileOneNodeAfterAnotherFails) {
       EXPECT_TRUE(fates->allows(code, wait(coordinators[2], job))) << code;
     fates.reset();
   });
+}
+
+TEST_F(LedgerTest, LeadersThatTheirTrackersCanPlaceAreSoughtNowhereElse) {
+  form({.nodes = 20});
+  move(others[0], start(others[0], {.leader_lives = 1h}, std::nullopt), others[1]);
+  messages.clear();
+  for (int next = 0; next < 3; ++next)
+    cluster->after(next * 2s, [=, this] { cluster->crash(others[2 + next]); });
+  cluster->run_for(15s);
+  EXPECT_GT(messages.count("SeekLeaders"), 0U);
+  EXPECT_LE(messages.count("SeekLeaders"), 2 * 3U);  // The tracker and the host, after each death.
+}
+
+TEST_F(LedgerTest, AnOrphanDoesNotKeepItsNodeAwake) {
+  form();
+  start(others[0], {.child_lives = 1h}, std::nullopt);
+  cluster->run_for(5s);
+  ASSERT_TRUE(messages.contains("JobsWithOrphans"));
+  std::map<NodeId, int> turns;
+  for (const NodeId id : {others[0], others[1]})
+    cluster->on(id, [&, id](Node& node) { node.on_flush([&, id] { ++turns[id]; }); });
+  cluster->run_for(10s);
+  EXPECT_LE(turns[others[0]], 2 * turns[others[1]]);
+}
+
+TEST_F(LedgerTest, AWitnessHearsOnlyOfChangesToItsOwnJobs) {
+  form({.nodes = 12});
+  constexpr std::size_t jobs = 6;
+  for (std::size_t origin = 1; origin <= jobs; ++origin) {
+    cluster->on(others[origin], [this](Node& node) {
+      auto& office = cluster->layers<Office>(node.roster().here());
+      const JobId job = office.start({.leader_lives = 1s}, std::nullopt, [](JobId) {}).value();
+      auto child = std::make_unique<Napper>(node.timers(), office.onlooker, Plan{1h});
+      ASSERT_TRUE(
+          node.kernel().find(leader_of(job))->fork(std::move(child), {.place = true, .node = others[0]}));
+    });
+    cluster->run_for(3s);
+  }
+  EXPECT_EQ(messages.count("OrphansToWitness"), jobs);
+}
+
+TEST_F(LedgerTest, TheNoticesOfAFailedRackAreSubmittedAsOne) {
+  form();
+  const JobId job = start(others[0], {.leader_lives = 1h});
+  cluster->run_for(1s);
+  messages.clear();
+  std::vector<NodeId> rack;
+  for (int node = 100; node < 140; ++node) rack.push_back(static_cast<NodeId>(node));
+  cluster->on(others[0], [&](Node& node) {
+    for (const NodeId lost : rack | std::views::reverse) node.kernel().hooks().lost({}, job, lost);
+  });
+  cluster->run_for(1s);
+  EXPECT_EQ(messages.count("SubmitJobRecord"), coordinators.size());
+  EXPECT_EQ(get(others[1], job).value().notices.all().at(0).nodes, rack);
 }
 
 TEST_F(LedgerTest, JobsEndWhileOneNodeAfterAnotherFails) {
@@ -644,6 +701,58 @@ TEST_F(LedgerTest, EveryNodeKnowsWhileAUsersRecordsAreBeyondTheirAllowance) {
   EXPECT_EQ(excess_of(7), Excess::written);
   cluster->run_for(20s);
   EXPECT_EQ(excess_of(7), Excess::none);
+}
+
+TEST_F(LedgerTest, TheWholeFarmsRecordsHaveALimit) {
+  options.farm_bytes_kept = 25'000;
+  form();
+  const Ledger& ledger = cluster->layers<Office>(others[2]).ledger;
+  at(others[0], [](Office& office) { office.plan_to_keep = std::string(10'000, 'x'); });
+  for (int jobs = 0; jobs < 2; ++jobs) start(others[0], {.leader_lives = 1h});
+  cluster->run_for(1s);
+  EXPECT_EQ(ledger.excess_of(Uid{7}), Excess::none);
+  start(others[0], {.leader_lives = 1h});
+  cluster->run_for(1s);
+  EXPECT_EQ(ledger.excess_of(Uid{7}), Excess::kept);
+  EXPECT_EQ(ledger.excess_of(Uid{8}), Excess::none);
+}
+
+TEST(Expiry, TheUserWithMostLosesRecordsOnceTheFarmHasTooMany) {
+  const LedgerOptions options{.farm_bytes_kept = 1000};
+  ledger::Expiry expiry(options);
+  const auto add = [&](std::uint32_t job, int user, std::size_t weight) {
+    expiry.add({job, 1}, {Uid(user), true, weight, {}, Instant(job * 1s)});
+    return expiry.take_due({});
+  };
+  EXPECT_TRUE(add(1, 7, 300).empty());
+  EXPECT_TRUE(add(2, 8, 300).empty());
+  EXPECT_TRUE(add(3, 8, 300).empty());
+  EXPECT_EQ(add(4, 9, 300), (std::vector<JobId>{{2, 1}}));
+}
+
+TEST(JobRecord, KeepsItsScriptAndInputOnlyUntilItHasSucceeded) {
+  for (const int code : {0, 1}) {
+    const JobRecord begun{.background = true, .client = {.sequence = 1}, .plan = "plan", .submitted = "text"};
+    JobRecord job = begun;
+    job.merge({.status = Status::exited(code), .ended = 1s});
+    job.merge(begun);
+    EXPECT_EQ(job.plan, "plan");
+    EXPECT_EQ(job.submitted, code == 0 ? "" : "text");
+  }
+}
+
+TEST_F(LedgerTest, NewsOfFailedNodesUsesUpNoUsersAllowance) {
+  options.user_bytes_at_once = 100'000;
+  options.user_bytes_a_second = 10'000;
+  form();
+  const JobId job = start(others[0], {.leader_lives = 1h});
+  cluster->on(others[0], [job](Node& node) {
+    for (std::uint16_t failed = 100; failed < 500; ++failed)
+      node.kernel().hooks().lost({}, job, NodeId{failed});
+  });
+  cluster->run_for(1s);
+  EXPECT_EQ(get(others[2], job).value().notices.all().size(), 1U);
+  EXPECT_EQ(cluster->layers<Office>(others[2]).ledger.excess_of(Uid{7}), Excess::none);
 }
 
 TEST_F(LedgerTest, OneUsersManyJobsDoNotExpireAnothers) {

@@ -87,7 +87,7 @@ class NextAttemptsTest : public testing::Test {
   }
   void resume(NodeId node, JobId job) {
     cluster->on(node, [=, this](Node&) {
-      cluster->layers<Studio>(node).reruns.resume(job, artist, {}, [this](const auto& successor) {
+      cluster->layers<Studio>(node).reruns.resume(job, {artist}, [this](const auto& successor) {
         if (successor) told.insert(*successor);
       });
     });

@@ -29,6 +29,15 @@ TEST(StoredRecord, ThatOfThePreviousReleaseIsRead) {
 }
 
 // Whoever changes the layout again has to go on reading this one.
+TEST(StoredRecord, HasEveryItemOfItsLists) {
+  JobRecord record{.id = {5'000'000, 1}};
+  record.after = std::vector<Prerequisite>{{{5'000'001, 1}, true}, {{5'000'002, 1}, false}};
+  record.told_to_end_by = std::set<std::uint64_t>{7, 8};
+  record.unlisted_groups = std::set<std::uint32_t>{100, 200};
+  record.programs = ModelsPrograms{{"/bin/a", {.size = 1}}, {"/bin/b", {.size = 2}}};
+  EXPECT_EQ(ledger::decode_stored_record(ledger::encode_stored_record(record)), record);
+}
+
 TEST(StoredRecord, ThatOfProtocolFiveIsRead) {
   const JobRecord killed = read_hex(
       "f2bda303814000076b696c6c202424aaa0d2a1dd68a01f00010302b4e3f3b4d8f5aef7300002766d0001010f01c2a0d2a1"

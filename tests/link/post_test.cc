@@ -3,20 +3,27 @@
 namespace vproc {
 namespace {
 
-TEST(Post, AnOlderLazyMessageDoesNotHurryABurstOnALargeFarm) {
-  constexpr std::uint16_t nodes = 300;
-  View view{.number = 1};
-  for (std::uint16_t number = 1; number <= nodes; ++number)
-    view.members.push_back({.node = NodeId{number}, .since = 1, .machine = std::to_string(number)});
-  Station station({NodeId{1}, 1}, {});
-  station.install(view);
-  std::set<NodeId> reached;
-  const auto run_until = [&](Duration time) {
+class PostOnLargeFarm : public testing::Test {
+ protected:
+  static constexpr std::uint16_t nodes = 300;
+
+  PostOnLargeFarm() {
+    View view{.number = 1};
+    for (std::uint16_t number = 1; number <= nodes; ++number)
+      view.members.push_back({.node = NodeId{number}, .since = 1, .machine = std::to_string(number)});
+    station.install(view);
+  }
+  void run_until(Duration time) {
     station.timers.set_now(Instant(time));
     station.timers.fire_due();
     station.post.flush([&](NodeId to, const std::string&) { reached.insert(to); });
-  };
+  }
 
+  Station station{{NodeId{1}, 1}, {}};
+  std::set<NodeId> reached;
+};
+
+TEST_F(PostOnLargeFarm, AnOlderLazyMessageDoesNotHurryABurst) {
   station.post.send(NodeId{2}, Note{"older"}, Urgency::lazy);
   run_until(140ms);
   for (std::uint16_t number = 3; number <= nodes; ++number)
@@ -27,6 +34,38 @@ TEST(Post, AnOlderLazyMessageDoesNotHurryABurstOnALargeFarm) {
   EXPECT_LT(reached.size(), 10U);
   run_until(290ms);
   EXPECT_EQ(reached.size(), nodes - 1U);
+}
+
+TEST_F(PostOnLargeFarm, AHushHoldsOnlyLazyMessagesAndCannotBeProlonged) {
+  station.post.send(NodeId{2}, Note{"older"}, Urgency::lazy);
+  run_until(100ms);
+  station.post.hush();
+  station.post.send(NodeId{3}, Note{"prompt"});
+  for (std::uint16_t number = 4; number <= nodes; ++number)
+    station.post.send(NodeId{number}, Note{"burst"}, Urgency::lazy);
+  for (Duration time = 100ms; time < 350ms; time += 10ms) {
+    run_until(time);
+    station.post.hush();
+    ASSERT_EQ(reached, std::set{NodeId{3}});
+  }
+  run_until(350ms);
+  EXPECT_EQ(reached.size(), nodes - 1U);
+  station.post.hush();
+  EXPECT_EQ(station.post.hush_left(), 0s);
+}
+
+TEST_F(PostOnLargeFarm, OnlyPromptConnectionsAreMadeDuringAHush) {
+  std::vector<NodeId> dialed;
+  const auto never = [](NodeId) { return false; };
+  ExpectedPeers peers(station.timers,
+                      {never, never, [] { return false; }, [&] { return station.post.hush_left(); },
+                       [&](NodeId node) { dialed.push_back(node); }});
+  station.post.hush();
+  peers.add({{NodeId{2}, Urgency::lazy}, {NodeId{3}, Urgency::prompt}});
+  run_until(Post::hush_span - 1ms);
+  EXPECT_EQ(dialed, std::vector{NodeId{3}});
+  run_until(Post::hush_span);
+  EXPECT_EQ(dialed, (std::vector{NodeId{3}, NodeId{2}}));
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
   daemon.store =
       store_.connect(node, [this, node, boot = daemon.boot](auto answer) { input(node, boot, answer); });
   const int machines_beside_store = options_.has_store_on_three ? 3 : int{options_.is_beside_store};
-  const MembershipOptions options{
+  MembershipOptions options{
       .node = node,
       .machine = fmt::format("host{}", options_.is_each_named_apart ? number_of(node) : host_of(node)),
       .address = address_of(node),
@@ -72,6 +72,7 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
       .takes_work = node != options_.no_work,
       .is_beside_store = number_of(node) <= machines_beside_store * options_.per_machine,
       .protocol = protocol_};
+  options_.adjust(options);
   daemon.membership = std::make_unique<Membership>(options, daemon.timers, *daemon.store, hooks_for(daemon));
   turn(daemon);
 }
@@ -105,6 +106,7 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
     daemon.since = 0;
     ++expulsions_;
   };
+  hooks.displaced = [this, &daemon] { displaced_.set(number_of(daemon.node)); };
   hooks.lease_extended = [this, &daemon, settle] {
     check_lease(daemon);
     settle();

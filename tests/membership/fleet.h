@@ -23,6 +23,7 @@ struct FleetOptions {
   bool has_store_on_three = false;   // The first three machines are beside it, and any may have its leader.
   bool is_each_named_apart = false;  // Each node gives its machine a name of its own.
   bool trace = false;
+  std::function<void(MembershipOptions&)> adjust = [](MembershipOptions&) {};  // At each start.
 };
 
 class Fleet {
@@ -68,6 +69,7 @@ class Fleet {
   // The view holds exactly the daemons that are running, and each of them has that view and a lease.
   bool is_whole() const;
   int expulsions() const { return expulsions_; }
+  const NodeSet& displaced() const { return displaced_; }
   std::size_t datagrams() const { return datagrams_; }
 
  private:
@@ -90,7 +92,7 @@ class Fleet {
   std::map<NodeId, std::unique_ptr<Daemon>> daemons_;
   std::map<ViewNumber, View> views_{{0, {}}};
   std::map<NodeId, Duration> without_data_;  // Since when.
-  NodeSet idle_;
+  NodeSet idle_, displaced_;
   Tap tap_;
   bool settles_ = true;
   std::uint32_t protocol_ = 0;

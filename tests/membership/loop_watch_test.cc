@@ -10,10 +10,11 @@ class LoopWatchTest : public testing::Test {
   static constexpr Duration beat = 500ms;
 
   // How long it takes to find a loop hung that makes no step, and has that share of a core.
-  Duration time_to_hang(bool is_runnable, int percent) {
+  Duration time_to_hang(bool is_runnable, int percent, int nodes_per_core = 1) {
     const Instant began = now;
     effort.is_runnable = is_runnable;
-    for (++steps; !watch.is_hung(now, steps); now += beat) effort.processor_time += beat * percent / 100;
+    for (++steps; !watch.is_hung(now, steps, nodes_per_core); now += beat)
+      effort.processor_time += beat * percent / 100;
     return now - began;
   }
 
@@ -31,6 +32,12 @@ TEST_F(LoopWatchTest, ALoopThatSpinsOrBlocksIsFoundInTimeForAReportWithinTenSeco
 TEST_F(LoopWatchTest, AWaitForAProcessorCountsOnlyAfterAMinute) {
   EXPECT_GT(time_to_hang(true, 10), 45s);
   EXPECT_EQ(time_to_hang(true, 0), 60s);
+}
+
+TEST_F(LoopWatchTest, AmongNodesThatStarveOneAnotherABlockedLoopIsStarvedToo) {
+  EXPECT_EQ(time_to_hang(false, 0, 8), 5s);
+  EXPECT_EQ(time_to_hang(false, 0, 9), 60s);
+  EXPECT_EQ(time_to_hang(true, 100, 125), 5s);
 }
 
 TEST_F(LoopWatchTest, OneStepEndsAHang) {

@@ -4,12 +4,16 @@
 #include <gtest/gtest.h>
 #include <sys/sysmacros.h>
 
+#include "mounts/cache_time.h"
+
 namespace vproc::mounts {
 namespace {
 
 using enum Coherence;
 
-Verdict verdict_on(std::string_view type, std::string_view options, const Declarations& declared = {},
+const Declarations counted{.counted = {"server:/a"}};
+
+Verdict verdict_on(std::string_view type, std::string_view options, const Declarations& declared = counted,
                    std::string_view path = "/shows/a") {
   const std::string line = fmt::format("36 35 0:52 / {} rw - {} server:/a {}\n", path, type, options);
   return judge(parse_mountinfo(line).at(0), declared);
@@ -18,6 +22,22 @@ Verdict verdict_on(std::string_view type, std::string_view options, const Declar
 bool is_refused_for(const Verdict& verdict, std::string_view remedy) {
   return verdict.coherence == refused && verdict.objection.find("/shows/a") != std::string::npos &&
          verdict.objection.find(remedy) != std::string::npos;
+}
+
+TEST(CacheTime, IsTheLongestOfAnyMountThatIsRefreshed) {
+  const auto seconds_with = [](std::string_view options, const Declarations& declared = {}) {
+    const std::string lines = fmt::format(
+        "36 35 0:52 / /shows rw - nfs4 server:/a {}\n37 35 0:53 / /home rw - nfs4 server:/b "
+        "acregmax=2,acdirmax=2\n",
+        options);
+    return longest_cache_time(parse_mountinfo(lines), declared) / 1s;
+  };
+  EXPECT_EQ(seconds_with("rw"), 60);
+  EXPECT_EQ(seconds_with("acregmax=3,acdirmin=3,acdirmax=3"), 3);
+  EXPECT_EQ(seconds_with("acregmax=3"), 60);
+  EXPECT_EQ(seconds_with("acdirmax=600"), 600);
+  EXPECT_EQ(seconds_with("noac"), 2);
+  EXPECT_EQ(seconds_with("rw", {.unchanging = {"/shows"}}), 2);
 }
 
 TEST(Mountinfo, GivesEachFieldUnescaped) {
@@ -64,6 +84,26 @@ TEST(Verdict, Nfs4IsRefreshedUnlessItCachesNothing) {
   EXPECT_TRUE(is_refused_for(verdict_on("nfs4", "rw,vers=4.2,nocto"), "without nocto"));
 }
 
+TEST(Verdict, Nfs4MustCacheNoNamesUnlessItsServerIsSaidToCountChanges) {
+  for (const char* options : {"rw,vers=4.2", "rw,vers=4.0,noac", "rw,vers=4.1,lookupcache=pos"}) {
+    for (const char* other : {"other:/a", "server:/ab", "server:/a/b", "server2:/", "/home", "fuse"}) {
+      const Verdict verdict = verdict_on("nfs4", options, {.counted = {other}});
+      EXPECT_TRUE(is_refused_for(verdict, "lookupcache=none")) << options << other;
+      EXPECT_TRUE(is_refused_for(verdict, "`vp cluster mark --counts-changes /shows/a`")) << options << other;
+    }
+  }
+  EXPECT_EQ(verdict_on("nfs4", "rw,vers=4.2,lookupcache=none", {}).coherence, refreshable);
+  EXPECT_EQ(verdict_on("nfs4", "rw,vers=4.2", {.refreshable = {"nfs4"}}).coherence, refreshable);
+  for (const char* entry : {"server:/a", "server:/", "/shows", "nfs4"})
+    EXPECT_EQ(verdict_on("nfs4", "rw,vers=4.2", {.counted = {entry}}).coherence, refreshable) << entry;
+}
+
+TEST(Verdict, NfsThatAnswersFromItsCacheAfterATimeoutIsRefused) {
+  EXPECT_TRUE(is_refused_for(verdict_on("nfs4", "rw,vers=4.2,hard,softreval"), "without `softreval`"));
+  EXPECT_TRUE(is_refused_for(verdict_on("nfs4", "rw,vers=4.2,softerr,noac"), "with `hard`"));
+  EXPECT_EQ(verdict_on("nfs4", "rw,vers=4.2,soft").coherence, refreshable);
+}
+
 TEST(Verdict, Nfs3MustCacheNoNamesUnlessItsServersTimesAreVouchedFor) {
   EXPECT_TRUE(is_refused_for(verdict_on("nfs", "rw,vers=3"), "lookupcache=none"));
   EXPECT_TRUE(is_refused_for(verdict_on("nfs", "rw,vers=3,noac,lookupcache=pos"), "lookupcache=none"));
@@ -89,7 +129,7 @@ TEST(Verdict, AnUnknownTypeIsRefusedUntilItIsDeclared) {
 }
 
 TEST(Verdict, OnlyAnUnknownTypeIsTakenForLocalByItsPlace) {
-  const Declarations own{.own = {"/shows"}};
+  const Declarations own{.own = {"/shows"}, .counted = {"server:/a"}};
   EXPECT_EQ(verdict_on("fuse.portal", "rw", own).coherence, local);
   EXPECT_EQ(verdict_on("nfs4", "rw,vers=4.2", own).coherence, refreshable);
 }

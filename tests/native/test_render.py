@@ -1,12 +1,37 @@
 """Renderers draw the same pixels however they are moved or parked, and examples/render outlives a node."""
 import itertools
+import os
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
-from program_test import ROOT, ProgramTest, eventually, programs_in
+from program_test import ROOT, VP, ProgramTest, eventually, programs_in
 
 EXAMPLE = ROOT / "examples/render"
+
+ARTIST = """
+import addon_utils, bpy, os
+
+def submit():
+    try:
+        bpy.ops.render.vproc_submit(cores=1, memory="1G")
+    except RuntimeError as error:
+        print("REFUSED", error)
+
+addon_utils.enable("vproc_submit")
+scene = bpy.context.scene
+scene.render.engine, scene.cycles.samples, scene.cycles.use_denoising = "CYCLES", 1, False
+scene.render.resolution_x = scene.render.resolution_y = 8
+submit()
+bpy.ops.wm.save_as_mainfile(filepath=os.path.abspath("my show/sh010.blend"))
+submit()
+scene.render.filepath, scene.render.image_settings.file_format = "//out/it's_###_v2", "FFMPEG"
+submit()
+scene.render.image_settings.file_format = "PNG"
+scene.frame_start, scene.frame_end, scene.frame_step = 9, 11, 2
+submit()
+"""
 
 
 def pixels(ppm):
@@ -60,6 +85,20 @@ class Render(ProgramTest):
         self.assertEqual(len(self.frames_in("unparked")), 1)
         self.assertTrue(self.frames_in("parked") == self.frames_in("unparked"), "the pixels differ")
 
+    def test_the_add_on_submits_the_open_scene_with_its_unsaved_changes(self):
+        files = self.cluster.files
+        shutil.copytree(ROOT / "examples/blender", files / "scripts/addons")
+        shutil.copytree(ROOT / "python/vproc", files / "scripts/addons/modules/vproc")
+        (files / "my show").mkdir()
+        settings = self.cluster.environment(BLENDER_USER_SCRIPTS=str(files / "scripts"), PATH=f"{Path(VP).parent}:{os.environ['PATH']}")
+        said = subprocess.run(["blender", "-b", "--factory-startup", "--python-exit-code", "1", "--python-expr", ARTIST],
+                              cwd=files, env=settings, capture_output=True, text=True, check=True).stdout
+        self.assertRegex(" ".join(re.findall("REFUSED.*", said)), "save the scene.*a /tmp of its own.*not of movies$")
+        eventually(lambda: self.cluster.ask("status", "sh010")[0]["state"] == "finished", "the shot")
+        self.cluster.must("wait", "sh010")
+        self.assertEqual(sorted(path.name for path in (files / "my show/out").iterdir()), ["it's_009_v2.png", "it's_011_v2.png"])
+        self.assertIn("it's_011_v2.png", self.cluster.must("logs", "sh010", "frame.11"))
+
     def test_the_example_survives_moves_and_a_dead_node(self):
         client = self.start("run", "render.sh", "cluster", 4, 320, node=1)
 
@@ -84,7 +123,9 @@ class Render(ProgramTest):
                     due[row["pid"]] = (row["cpu_seconds"] or 0) + 1.5
 
         status, progress = client.finish()
-        self.assertEqual((status, re.findall(r"(?m)^\[(\d)/4\] frame \d is done$", progress)), (0, list("1234")))
+        self.assertEqual((status, re.findall(r"(?m)^(\d) frames are in cluster$", progress)), (0, ["4"]))
+        for frame in range(1, 5):
+            self.assertIn(f"frame-000{frame}.bmp", (self.cluster.files / f"cluster/logs/000{frame}.log").read_text())
         self.assertGreater(moved, 0)
         self.on_linux("blender", "-b", self.cluster.files / "cluster/shot.blend", "-t", "2", "-o", f"{self.cluster.files}/alone/frame-####", "-a")
         self.assertEqual(len(self.frames_in("alone")), 4)

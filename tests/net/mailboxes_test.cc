@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <fstream>
+#include <iterator>
 #include <set>
 
 #include "station.h"
@@ -43,6 +45,37 @@ TEST_F(MailboxesTest, RefusesWhatDoesNotFitAndLosesNothingThatItTook) {
     EXPECT_GT(sent.size(), 200U);
     EXPECT_EQ(collect(), sent);
   }
+}
+
+TEST_F(MailboxesTest, AWriterDoesNotKeepFullMailboxesMapped) {
+  const auto mapped_kib = [] {
+    std::ifstream status("/proc/self/status");
+    std::string word;
+    while (status >> word && word != "RssShmem:") continue;
+    return *std::istream_iterator<long>(status);
+  };
+  const long before = mapped_kib();
+  const std::string packet(16000, 'x');
+  std::vector<std::unique_ptr<Mailboxes>> readers;
+  for (int node = 200; node <= 4000; node += 200) {
+    readers.push_back(open(context, node));
+    readers.back()->serve(1);
+    while (outbox->send({static_cast<NodeId>(node), 1}, packet)) outbox->flush();
+  }
+  EXPECT_LT(mapped_kib() - before, 3000);  // Of 10,000 that were written.
+  for (const auto& full : readers) {
+    int whole = 0;
+    full->receive([&](std::string_view received) { whole += received == packet ? 1 : 0; });
+    EXPECT_EQ(whole, 32);
+  }
+}
+
+TEST_F(MailboxesTest, AReaderThatHasNotAskedIsWokenBeforeItsMailboxFills) {
+  for (int i = 0; i < 100; ++i) outbox->send(reader, "little");
+  outbox->flush();
+  EXPECT_EQ(context.poll(), 0U);
+  for (int i = 0; i < 200; ++i) outbox->send(reader, "more");
+  EXPECT_NE(context.poll(), 0U);
 }
 
 TEST_F(MailboxesTest, IsBehindOnlyWhileManyPacketsWait) {

@@ -58,5 +58,25 @@ TEST(LargeListing, NoMessageOrTurnHasMostOfItsRows) {
   EXPECT_GE(turns_since_a_message, 8U);
 }
 
+TEST(LargeListing, NoNodeIsAskedAgainBecauseItsRelayIsSlow) {
+  constexpr int nodes = 40;
+  Cluster cluster({.nodes = nodes, .nodes_per_machine = nodes, .seed = 3, .balancing = false});
+  std::size_t visits = 0;
+  cluster.observe([&](const Sent& sent) { visits += sent.name == "Visit" ? 1 : 0; });
+  ASSERT_TRUE(cluster.await_ready());
+  const auto visits_for_a_listing = [&] {
+    bool is_listed = false;
+    cluster.on(NodeId{nodes}, [&](Node& node) {
+      node.kernel().list(Scope::cluster(), 20s, false,
+                         [&](const Result<Listing>& found) { is_listed = !!found; });
+    });
+    EXPECT_TRUE(cluster.run_until([&] { return is_listed; }, 20s));
+    return std::exchange(visits, 0);
+  };
+  const std::size_t usual = visits_for_a_listing();
+  cluster.hold_up(NodeId{1}, 2500ms);
+  EXPECT_EQ(visits_for_a_listing(), usual);
+}
+
 }  // namespace
 }  // namespace vproc::sim

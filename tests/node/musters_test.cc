@@ -7,6 +7,11 @@ namespace {
 
 constexpr NodeId n1{1}, n2{2}, n3{3};
 
+struct Word {
+  static constexpr std::string_view name = "Word";
+  int id = 0;
+};
+
 class MustersTest : public testing::Test {
  protected:
   MustersTest() {
@@ -68,6 +73,25 @@ TEST_F(MustersTest, ARebuildAsksAgainAfterANodeHasDiedWithoutAnswering) {
 
   next_view(n2);
   wait_a_second();
+  EXPECT_TRUE(is_done);
+}
+
+// Node 3 is the marshal, and hears node 2 when node 1 does not.
+TEST_F(MustersTest, TheMarshalDoesNotVouchForAMemberWhoseMessagesAreOnTheirWay) {
+  keep_views_unsettled();
+  trio.view.coordinators = {n3};
+  bool is_cut = true, has_word = false;
+  trio.tamper = [&](const std::string& packet) {
+    const auto header = Reader(packet).take<PacketHeader>();
+    return is_cut && header.from.node == n2 && header.to.node == n1 ? std::string() : packet;
+  };
+  trio.at(n1).node.post().on<Word>([&](Incarnation, Word) { has_word = true; });
+  Node& sender = trio.at(n2).node;
+  sender.roster().on_change([&](const ViewChange&) { sender.post().send(n1, Word{}); });
+  musters.await(next_view(), [&] { is_done = has_word; });
+  wait_a_second();
+  is_cut = false;
+  trio.run(500, 10ms);
   EXPECT_TRUE(is_done);
 }
 

@@ -16,19 +16,27 @@
 //
 // It takes NFS's options actimeo=SECONDS, lookupcache=none, noac and local_lock=all|posix, and these:
 //   server=DIR    shows DIR, and not what lies under the mount
+//   address=IP    changes nothing at the server until UDP port 2049 there has echoed a datagram, so that a
+//   cut
+//                 or a firewall holds its writes up. A forced unmount then discards them, and it mounts again
+//   coarse_times  gives times in whole seconds
+//   uncounted     knows that another machine has changed a folder only by its ctime's seconds
 //   own_locks     takes locks, and keeps them to this mount
 //   own_numbers   numbers the inodes itself
 //   prompt_locks  refuses a lock at once, for programs that hold no flock and no lock of an open file
 //   staged        runs /tmp/at-flush during the next flush, and fails the next lookup if there is a /tmp/deny
 // Its type is fuse.nfs4, or with local locks fuse.nfs. It prints "mounted" when it is ready.
 #define FUSE_USE_VERSION 312
+#include <arpa/inet.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
 #include <linux/securebits.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/fsuid.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/statvfs.h>
@@ -61,11 +69,14 @@ constexpr auto release_delay = 100ms;  // FUSE tells of a file's last close only
 
 struct Options {
   const char* server = nullptr;
+  const char* address = nullptr;
   int trusted_seconds = 60;
   int no_names = 0;
   int no_cache = 0;
   int local_flocks = 0;
   int local_record_locks = 0;
+  int coarse_times = 0;
+  int uncounted = 0;
   int own_locks = 0;
   int own_numbers = 0;
   int prompt_locks = 0;
@@ -97,6 +108,35 @@ struct stat status_of(int fd) {
   return status;
 }
 
+fuse_session* session = nullptr;
+char** command_line = nullptr;
+const char* mount_point = nullptr;
+
+// The kernel ends a FUSE connection where NFS would only fail its requests. All that we have cached goes.
+[[noreturn]] void mount_again() {
+  static std::mutex once;
+  once.lock();
+  umount2(mount_point, MNT_DETACH);
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  execv("/proc/self/exe", command_line);
+  _exit(1);
+}
+
+// As on a hard mount, it waits for as long as that takes. Only an answer to a new datagram counts.
+void reach_server() {
+  constexpr int resend_ms = 50;
+  if (options.address == nullptr) return;
+  const sockaddr_in server{AF_INET, htons(2049), {inet_addr(options.address)}, {}};
+  for (;;) {
+    const Descriptor line(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    sendto(line, "?", 1, 0, reinterpret_cast<const sockaddr*>(&server), sizeof server);
+    pollfd events[] = {{line, POLLIN, 0}, {fuse_session_fd(session), 0, 0}};
+    poll(events, std::size(events), resend_ms);
+    if (events[1].revents != 0) mount_again();
+    if (events[0].revents == POLLIN) return;
+  }
+}
+
 // The writes to one file that this machine has accepted and the server has not seen.
 class Unflushed {
  public:
@@ -108,6 +148,7 @@ class Unflushed {
   }
 
   bool send() {
+    if (!writes_.empty()) reach_server();
     const bool whole = std::ranges::all_of(writes_, [&](const auto& write) {
       return pwrite(*file_, write.second.data(), write.second.size(), write.first) ==
              std::ssize(write.second);
@@ -160,7 +201,7 @@ struct Node {
   const fuse_ino_t id;
   const Descriptor handle;
   struct stat status;
-  Clock::time_point fetched = Clock::now();
+  Clock::time_point fetched = Clock::now(), names_dropped = fetched;
   std::uint64_t lookups = 0;
   std::map<std::string, Name> names;
   Unflushed unflushed;
@@ -171,7 +212,6 @@ struct Node {
   std::optional<Descriptor> hidden_in;    // The folder where it is .nfs*.
 };
 
-fuse_session* session = nullptr;
 std::mutex mutex;  // Guards everything below, and every node.
 std::condition_variable released;
 std::map<fuse_ino_t, Node> nodes;
@@ -206,12 +246,14 @@ void require_alive(const Node& node) {
 // As when the server's reply to another call brings the attributes along.
 void update(Node& node) {
   node.status = status_of(node.handle);
-  node.fetched = Clock::now();
+  node.fetched = node.names_dropped = Clock::now();
 }
 
 void fetch(Node& node) {
   require_alive(node);
+  const auto [changed, names_dropped] = std::pair(node.status.st_ctime, node.names_dropped);
   update(node);
+  if (options.uncounted != 0 && node.status.st_ctime == changed) node.names_dropped = names_dropped;
 }
 
 // The kernel keeps attributes too, and would not ask for them.
@@ -225,6 +267,7 @@ struct stat attributes(Node& node) {
   struct stat status = node.status;
   status.st_size = std::max(status.st_size, node.unflushed.end());
   if (options.own_numbers != 0) status.st_ino = node.id;
+  if (options.coarse_times != 0) status.st_mtim.tv_nsec = status.st_ctim.tv_nsec = 0;
   return status;
 }
 
@@ -248,7 +291,7 @@ struct Call {
 bool is_trusted(const Node& folder, const Name& name) {
   if (options.no_names != 0 || (name.node && !nodes.contains(*name.node))) return false;
   if (name.node && seconds_left(nodes.at(*name.node).fetched) == 0) return false;
-  return name.fetched > std::max(folder.fetched, last_stale) && seconds_left(name.fetched) > 0;
+  return name.fetched > std::max(folder.names_dropped, last_stale) && seconds_left(name.fetched) > 0;
 }
 
 Name& look_at_server(Node& folder, const char* text) {
@@ -309,6 +352,7 @@ class AsCaller {
 };
 
 void make(const Call& call, const char* name, const auto& maker) {
+  reach_server();
   const AsCaller owner(call);
   fetch(call.node);
   must(maker(call.node.handle));
@@ -359,6 +403,7 @@ void keep_if_open(const Call& call, const Node& folder, const char* name) {
 
 template <int flags>
 void remove_name(const Call& call, const char* name) {
+  reach_server();
   fetch(call.node);
   keep_if_open(call, call.node, name);
   int error = 0;
@@ -373,6 +418,7 @@ void remove_name(const Call& call, const char* name) {
 
 void rename_name(const Call& call, const char* name, fuse_ino_t to, const char* new_name, unsigned flags) {
   if (flags != 0) throw Refusal{EINVAL};
+  reach_server();
   Node& destination = nodes.at(to);
   for (Node* folder : {&call.node, &destination}) fetch(*folder);
   keep_if_open(call, destination, new_name);
@@ -426,6 +472,7 @@ void get_attributes(const Call& call, fuse_file_info*) {
 }
 
 void set_attributes(const Call& call, struct stat* wanted, int which, fuse_file_info* file) {
+  reach_server();
   require_alive(call.node);
   send(call.node);
   const std::string path = call.node.handle.path();
@@ -445,6 +492,7 @@ void set_attributes(const Call& call, struct stat* wanted, int which, fuse_file_
 }
 
 void get_space(const Call& call) {
+  reach_server();
   struct statvfs space {};
   must(fstatvfs(call.node.handle, &space));
   fuse_reply_statfs(call.request, &space);
@@ -456,7 +504,10 @@ void get_space(const Call& call) {
 int flags_at_server(const fuse_file_info* file) { return file->flags & (O_ACCMODE | O_TRUNC); }
 
 void open_at_server(Node& node, fuse_file_info* file) {
-  if ((file->flags & O_TRUNC) != 0) send(node);
+  if ((file->flags & O_TRUNC) != 0) {
+    send(node);
+    reach_server();
+  }
   file->fh = must(open(node.handle.path().c_str(), flags_at_server(file)));
   file->noflush =
       (file->flags & O_ACCMODE) == O_RDONLY && options.local_record_locks != 0 && options.staged == 0;
@@ -480,6 +531,7 @@ void open_file(const Call& call, fuse_file_info* file) {
 }
 
 void create_file(const Call& call, const char* name, mode_t mode, fuse_file_info* file) {
+  reach_server();
   const AsCaller owner(call);
   fetch(call.node);
   const Descriptor made(openat(call.node.handle, name, O_CREAT | O_NONBLOCK | (file->flags & O_EXCL), mode));
@@ -506,6 +558,13 @@ void write_file(const Call& call, const char* data, std::size_t size, off_t offs
 
 void sync_file(const Call& call, int, fuse_file_info*) {
   send(call.node);
+  call.done();
+}
+
+// It stands for syncfs, which FUSE does not pass on.
+void sync_folder(const Call& call, int, fuse_file_info*) {
+  if (options.address == nullptr) throw Refusal{ENOSYS};
+  for (auto& [id, node] : nodes) send(node);
   call.done();
 }
 
@@ -630,6 +689,7 @@ fuse_lowlevel_ops operations() {
   calls.read = serve<read_file>;
   calls.write = serve<write_file>;
   calls.fsync = serve<sync_file>;
+  calls.fsyncdir = serve<sync_folder>;
   calls.flush = serve<close_file>;
   calls.release = serve<release_file>;
   if (options.local_flocks == 0) calls.flock = serve<lock_file>;
@@ -641,6 +701,7 @@ fuse_lowlevel_ops operations() {
 }
 
 const fuse_opt known_options[] = {{"server=%s", offsetof(Options, server), 0},
+                                  {"address=%s", offsetof(Options, address), 0},
                                   {"actimeo=%d", offsetof(Options, trusted_seconds), 0},
                                   {"lookupcache=none", offsetof(Options, no_names), 1},
                                   {"noac", offsetof(Options, no_cache), 1},
@@ -648,6 +709,8 @@ const fuse_opt known_options[] = {{"server=%s", offsetof(Options, server), 0},
                                   {"local_lock=all", offsetof(Options, local_flocks), 1},
                                   {"local_lock=all", offsetof(Options, local_record_locks), 1},
                                   {"local_lock=posix", offsetof(Options, local_record_locks), 1},
+                                  {"coarse_times", offsetof(Options, coarse_times), 1},
+                                  {"uncounted", offsetof(Options, uncounted), 1},
                                   {"own_locks", offsetof(Options, own_locks), 1},
                                   {"own_numbers", offsetof(Options, own_numbers), 1},
                                   {"prompt_locks", offsetof(Options, prompt_locks), 1},
@@ -658,6 +721,8 @@ const fuse_opt known_options[] = {{"server=%s", offsetof(Options, server), 0},
 
 int main(int count, char** words) {
   const char* folder = words[count - 1];
+  command_line = words;
+  mount_point = folder;
   fuse_args arguments = FUSE_ARGS_INIT(count - 1, words);
   const bool is_understood = count > 1 && fuse_opt_parse(&arguments, &options, known_options, nullptr) == 0;
   const int server = open(options.server != nullptr ? options.server : folder, O_PATH | O_DIRECTORY);
@@ -676,6 +741,8 @@ int main(int count, char** words) {
 
   fuse_opt_insert_arg(&arguments, 1, "-oallow_other,default_permissions");
   fuse_opt_insert_arg(&arguments, 1, options.local_record_locks != 0 ? "-osubtype=nfs" : "-osubtype=nfs4");
+  if (options.address != nullptr)
+    fuse_opt_insert_arg(&arguments, 1, (std::string("-ofsname=") + options.address + ":/").c_str());
   const fuse_lowlevel_ops calls = operations();
   session = fuse_session_new(&arguments, &calls, sizeof calls, nullptr);
   if (session == nullptr || fuse_set_signal_handlers(session) != 0 ||
@@ -685,6 +752,7 @@ int main(int count, char** words) {
   fuse_loop_cfg_set_max_threads(threads, 256);  // Each wait for a lock takes one.
   const int outcome = fuse_session_loop_mt(session, threads);
   fuse_loop_cfg_destroy(threads);
+  if (options.address != nullptr && outcome <= 0) mount_again();
   std::fprintf(stderr, "nfs-like: unmounting %s after %s %d\n", folder, outcome > 0 ? "signal" : "error",
                std::abs(outcome));
   fuse_session_unmount(session);

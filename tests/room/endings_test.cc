@@ -5,6 +5,25 @@
 namespace vproc::sim {
 namespace {
 
+// Each grant looks for the first in line that lives.
+TEST(Interrupt, OfALongQueueBringsNoGrantsForTheKilled) {
+  constexpr std::size_t frames = 20'000, cores = 4;
+  Farm farm({.nodes = 1, .capacity = [](NodeId) { return Capacity{cores, 64ULL << 30}; }});
+  Cluster& cluster = farm.cluster();
+  std::size_t grants = 0;
+  cluster.observe([&](const Sent& sent) { grants += sent.name == room::Grant::name ? 1 : 0; });
+  ASSERT_TRUE(cluster.await_ready());
+  const JobId job = farm.start(
+      {Uid{1}, fmt::format("while [ $((n += 1)) -le {} ]; do need sleep 999 & done; wait", frames)});
+  const room::Queue& queue = cluster.node(NodeId{1})->room().queue();
+  ASSERT_TRUE(cluster.run_until([&] { return queue.size() == frames - cores; }, 60s));
+  grants = 0;
+  farm.signal(Scope::of(job), SIGTERM);
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.node(NodeId{1})->kernel().resident_count() == 0; }, 60s));
+  EXPECT_LE(grants, 2 * cores);
+}
+
 TEST(Timeout, EndsTheWholeNeedWith124AndCountsNoTimeInTheQueue) {
   Night night({.nodes = 1});
   EXPECT_EQ(

@@ -113,17 +113,44 @@ TEST(Parking, TakesANeedThatIsOnTwoNodes) {
 constexpr const char* long_frame =
     "frame() { [ $VP_ATTEMPT = 2 ] && exit 7; sleep 999 & wait; }; need -t gpu --evict park frame; exit $?";
 
-TEST(Parking, EndsAsAWholeWhicheverProcessIsSignalled) {
-  for (const std::size_t victim : {0, 1, 2}) {
+TEST(Parking, EndsAtOnceIfASignalIsFatalToAllItsProcesses) {
+  Night night({.nodes = 4, .capacity = one_gpu});
+  const JobId job = start_and_park(night.ready(), long_frame);
+  night.farm.signal(Scope::of(job), SIGHUP);
+  EXPECT_EQ(night.finish(job, 1s), 128 + SIGHUP);
+  night.cluster.run_for(1s);
+  EXPECT_EQ(night.attempts.at(0).status, Status::killed(SIGHUP));
+  night.expect_empty_tables();
+  EXPECT_TRUE(night.processes().empty());
+}
+
+TEST(Parking, ASignalForOneOfItsProcessesEndsOnlyThatOne) {
+  for (const std::string victim : {"sleep", "need --retry"}) {
     Night night({.nodes = 4, .capacity = one_gpu});
-    const JobId job = start_and_park(night.ready(), long_frame);
-    const Vproc* target = victim == 2 ? night.processes("need --retry").at(0) : parked_in(night).at(victim);
-    night.farm.signal(Scope::of(target->pid()), SIGHUP);
-    EXPECT_EQ(night.finish(job, 1s), 128 + SIGHUP);
-    EXPECT_EQ(night.attempts.at(0).status, Status::killed(SIGHUP));
+    const JobId job = start_and_park(
+        night.ready(),
+        "frame() { sleep 999 & wait $!; exit $(($? - 128)); }; need -t gpu --evict park frame; exit $?");
+    const Pid helper = night.processes("sleep").at(0)->pid();
+    night.farm.signal(Scope::of(night.processes(victim).at(0)->pid()), SIGHUP);
+    night.cluster.run_for(5s);
+    night.drain(gpu, {.draining = false});
+    night.cluster.run_for(5s);
+    EXPECT_EQ(night.attempts.at(0).status,
+              victim == "sleep" ? Status::exited(SIGHUP) : Status::killed(SIGHUP));
+    EXPECT_EQ(night.processes("sleep").size(), victim == "sleep" ? 0U : 1U);
+    night.farm.signal(Scope::of(helper), SIGKILL);
+    EXPECT_EQ(night.finish(job, 1s), victim == "sleep" ? SIGHUP : 128 + SIGHUP);
     night.expect_empty_tables();
-    EXPECT_TRUE(night.processes().empty());
   }
+}
+
+TEST(Parking, DoesNotStartAfreshWithAFatalSignalPending) {
+  Night night({.nodes = 4, .capacity = one_gpu});
+  const JobId job = start_and_park(night.ready(), long_frame);
+  night.farm.signal(Scope::of(night.attempts.at(0).pid), SIGHUP);
+  night.cluster.run_for(1s);
+  EXPECT_TRUE(night.requeue(night.attempts.at(0).pid));
+  EXPECT_EQ(night.finish(job, 1s), 128 + SIGHUP);
 }
 
 TEST(Parking, StartsAfreshIfItIsRequeued) {

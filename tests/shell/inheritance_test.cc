@@ -20,10 +20,30 @@ echo 'echo "dot $scene"' >/tmp/part; echo "$prompt" >/tmp/prompt
 set -- -a first second
 )sh";
 
-constexpr auto need_options = std::to_array<std::string_view>(
-    {"-c 1", "-c1", "-m 16M", "-r seat=1", "-t fast", "-i /tmp/part", "-o /tmp/prompt", "--retry 1",
-     "--retry=1", "--retry 1 --on fail", "--timeout 60", "--timeout=60", "--evict park", "--evict TERM:5",
-     "--name echo", "--name --", R"(--name "$name")", "--log /tmp/log", "--local-tmp"});
+// A need that no node could meet is the only kind that is sure not to be held.
+constexpr auto need_options = std::to_array<std::string_view>({"--hold -t absent",
+                                                               "-c 1",
+                                                               "-c1",
+                                                               "-m 16M",
+                                                               "-r seat=1",
+                                                               "-t fast",
+                                                               "-i /tmp/part",
+                                                               "-o /tmp/prompt",
+                                                               "--retry 1",
+                                                               "--retry=1",
+                                                               "--retry 1 --on fail",
+                                                               "--timeout 60",
+                                                               "--timeout=60",
+                                                               "--evict park",
+                                                               "--evict TERM:5",
+                                                               "--name echo",
+                                                               "--name --",
+                                                               R"(--name "$name")",
+                                                               "--log /tmp/log",
+                                                               "--local-tmp",
+                                                               "--each 1",
+                                                               "--each=2 --chunk 1",
+                                                               "--retry 1 --keep"});
 constexpr auto runners = std::to_array<std::string_view>(
     {"need", "need", "need", "command need", "command -p need", "exec need", "exec -- need", "setsid -w need",
      "exec setsid -w need", "need need", "$runner", "exec $runner", "$wrapper -w need", "eval need"});
@@ -55,7 +75,9 @@ constexpr auto statements = std::to_array<std::string_view>(
      "fg || bg",
      "migrate 1; whereami; frame",
      R"(vpnotice "$scene"; vptmp; vpoutput)",
-     R"(vpinput 0:0:0 /tmp/part; read -r line; echo $line)",
+     R"(vpinput; echo $?)",
+     R"(vpafter; echo $?)",
+     R"(vpkept; echo "$? $vp_notes")",
      R"(test "$take" = 7 && [ -n "$scene" ])",
      "export scene; export -p",
      "readonly take; readonly -p",
@@ -106,11 +128,11 @@ class Author {
   std::mt19937_64 random_;
 };
 
-std::string outcome_of(std::string script, int nodes, std::uint64_t seed = 1) {
+std::string outcome_of(const std::string& script, int nodes, std::uint64_t seed = 1) {
   const auto capacity = [](NodeId) { return Capacity{.cores = 4, .memory = 1 << 30, .tags = {"fast"}}; };
   sim::ShellCluster farm({.nodes = nodes, .seed = seed, .capacity = capacity});
-  farm.start(std::move(script));
-  EXPECT_TRUE(farm.finish());
+  farm.start(script);
+  EXPECT_TRUE(farm.finish()) << script;
   return farm.devices.output + farm.devices.errors;
 }
 

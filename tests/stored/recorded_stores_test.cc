@@ -75,6 +75,18 @@ TEST_P(RecordedStore, HasThePlanOfARetriedJob) {
             std::tuple(true, 5s, job.output, "retried", 2U, 1U));
 }
 
+// Up to 9c80b441, a detached job had only the stamp and the path of a file on its stdin.
+TEST_P(RecordedStore, APlanWithOnlyThePathOfItsInputLacksThatInput) {
+  JobPlan plan = decode_stored_plan(jobs["retried"].plan).value_or(JobPlan{});
+  EXPECT_FALSE(plan.request.launch.lacks_input);
+  std::vector<std::string>& environment = plan.request.launch.environment;
+  const std::vector<std::string> own = environment;
+  environment.insert(environment.begin(), "VP_DETACHED_INPUT=6:1234:0 ./frames");
+  const client::Launch read = decode_stored_plan(encode_stored_plan(plan)).value_or(JobPlan{}).request.launch;
+  EXPECT_TRUE(read.lacks_input);
+  EXPECT_EQ(read.environment, own);
+}
+
 class RecordedStoreWithOrphans : public RecordedStore {};  // Release 0.2.0 stored none.
 
 TEST_P(RecordedStoreWithOrphans, HasThem) {

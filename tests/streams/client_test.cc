@@ -42,6 +42,58 @@ TEST(Client, ASuccessorGetsNoOutputUntilASuspectGatewayAnswersOrHasItsVerdict) {
   }
 }
 
+// The old client's node may hear of the new one from the store before the new one's does.
+TEST(Client, ASuccessorRepeatsNoLineThoughItsPredecessorRetiredBeforeItWasServed) {
+  using namespace streams;
+  constexpr NodeId old_gateway{1}, writer{3};
+  for (const NodeId new_gateway : {old_gateway, NodeId{2}}) {
+    ShellCluster farm(three);
+    Cluster& cluster = farm.cluster();
+    ASSERT_TRUE(cluster.await_ready());
+    const JobId job{1};
+    std::unique_ptr<Attachment> attachment;
+    ClientStreams client(farm.devices, [&](const std::string& frame) { attachment->receive(frame); });
+    std::vector<std::string> frames;
+    const auto attach = [&](NodeId gateway) {
+      const auto collect = [&](const std::string& frame) { frames.push_back(frame); };
+      attachment = farm.streams(gateway).attach(job, collect, Attaching::again);
+    };
+    // As a process does that has moved without its answer.
+    const auto write = [&](NodeId gateway, Token token, Token name, const char* line) {
+      cluster.on(writer, [&](Node& node) {
+        const ClientRequest request{.token = token,
+                                    .channel = Channel::output,
+                                    .operation = Write{line},
+                                    .repeats = RequestName{node.roster().self(), name}};
+        node.post().send(gateway, ToClient{job, encode(request)});
+      });
+      cluster.run_for(100ms);
+    };
+    const auto deliver = [&](NodeId gateway, ClientStreams& to) {
+      cluster.on(gateway, [&](Node&) {
+        for (const std::string& frame : std::exchange(frames, {})) EXPECT_TRUE(to.receive(frame));
+      });
+      cluster.run_for(10ms);
+    };
+
+    cluster.on(old_gateway, [&](Node&) { attach(old_gateway); });
+    write(old_gateway, 10, 1, "once\n");
+    deliver(old_gateway, client);
+    cluster.on(old_gateway, [&](Node&) { attachment->retire(new_gateway, 2s, [] {}); });
+    cluster.run_for(100ms);
+
+    ClientStreams successor(farm.devices, [&](const std::string& frame) { attachment->receive(frame); });
+    cluster.on(new_gateway, [&](Node&) {
+      attach(new_gateway);
+      attachment->succeed(cluster.node(old_gateway)->roster().self());
+    });
+    write(new_gateway, 11, 1, "once\n");
+    write(new_gateway, 12, 2, "next\n");
+    deliver(new_gateway, successor);
+    EXPECT_EQ(farm.devices.output, "once\nnext\n");
+  }
+}
+
 TEST(Client, ASlowReaderHoldsUpTheWritersAndGetsEverything) {
   ShellCluster farm(three);
   farm.devices.room = 0;

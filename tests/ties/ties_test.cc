@@ -129,47 +129,129 @@ TEST(Ties, AShellThatCostsMuchToLookAtIsFrozenInItsOwnSliceAndStillMoves) {
   });
 }
 
+// Once the script has said "made", the one process on that node has a System V object, as a real program
+// might.
+void make_object(ShellCluster& farm, int node) {
+  ASSERT_TRUE(await_output(farm, fmt::format("made {}\n", node)));
+  farm.cluster().on(static_cast<NodeId>(node), [](Node& self) {
+    self.kernel().residents().at(0)->note(Made{{Thing::Kind::sysv_queue, "77"}});
+  });
+}
+
 TEST(Legacy, DrawsAParentThatKeepsMoving) {
   on_four_machines(20, [](ShellCluster& farm) {
-    farm.start("(migrate 7; echo pixels >/local/f) & wait; read -r line </local/f; echo $line");
+    farm.start("(migrate 7; echo made 7; sleep 2) & wait; whereami");
+    make_object(farm, 7);
+    farm.cluster().run_for(100ms);
     farm.shuffle(5ms);
     expect_clean_end(farm);
-    EXPECT_EQ(farm.devices.output, "pixels\n");
-    std::size_t copies = 0;
-    for (const int node : {1, 3, 5, 7}) copies += names_on(farm, node).size();
-    EXPECT_EQ(copies, 1);
+    EXPECT_TRUE(farm.devices.output == "made 7\n7\n" || farm.devices.output == "made 7\n8\n")
+        << farm.devices.output;
     EXPECT_TRUE(farm.notices().all().empty());
   });
 }
 
 TEST(Legacy, FailsTheJobWhoseParentCannotBeOnTwoMachines) {
   on_four_machines(10, [](ShellCluster& farm) {
-    farm.start("for n in 3 5; do (migrate $n; echo $n >/local/same; sleep 1) & done; wait");
+    farm.start("(migrate 3; echo made 3; sleep 4) & (migrate 5; sleep 2; echo made 5; sleep 2) & wait");
+    make_object(farm, 3);
+    make_object(farm, 5);
     expect_clean_end(farm);
     EXPECT_EQ(farm.notices().exit_code(0), 1);
-    EXPECT_EQ(names_on(farm, 1).size(), 0);
-    EXPECT_EQ(farm.own_disk(NodeId{3}).find("/local/same")->bytes, "3\n");
-    EXPECT_EQ(farm.own_disk(NodeId{5}).find("/local/same")->bytes, "5\n");
   });
 }
 
 TEST(Legacy, HoldsUpNoJobWhenTheParentsNodeDies) {
   on_four_machines(30, [](ShellCluster& farm) {
-    farm.start("(migrate 3; (migrate 7; echo pixels >/local/f) & wait; sleep 20) & wait");
-    ASSERT_TRUE(farm.cluster().run_until([&] { return !names_on(farm, 7).empty(); }, 60s));
+    farm.start("(migrate 3; (migrate 7; echo made 7; sleep 2; echo ends) & wait; sleep 20) & wait");
+    make_object(farm, 7);
+    ASSERT_TRUE(await_output(farm, "ends\n"));
     farm.cluster().run_for(farm.cluster().random().any_scale(20ms));
     farm.cluster().crash(NodeId{3});
     expect_clean_end(farm);
-    EXPECT_EQ(farm.own_disk(NodeId{7}).find("/local/f")->bytes, "pixels\n");
   });
 }
 
 TEST(Legacy, DoesNotHoldUpSigkill) {
   on_four_machines(8, [](ShellCluster& farm) {
-    farm.start(R"(migrate 3; (migrate 7; echo pixels >/local/f; kill -s KILL $VPID) & wait $!; echo $?
-      sleep 2; read -r line </local/f; echo $line)");
+    farm.start(
+        "migrate 3; (migrate 7; echo made 7; sleep 2; kill -s KILL $VPID) & wait $!; echo $?; sleep 2; "
+        "whereami");
+    make_object(farm, 7);
     expect_clean_end(farm);
-    EXPECT_EQ(farm.devices.output, "137\npixels\n");
+    EXPECT_EQ(farm.devices.output, "made 7\n137\n7\n");
+  });
+}
+
+void set_home_draining(ShellCluster& farm, bool draining) {
+  for (const NodeId node : {NodeId{7}, NodeId{8}})
+    farm.cluster().on(node, [=, &farm](Node&) { farm.cluster().membership(node).set_draining(draining); });
+}
+
+bool is_sealed(ShellCluster& farm, NodeId node) {
+  return farm.cluster().node(node)->balance().drain().is_sealed();
+}
+
+TEST(LocalPlaces, AreTheSubmittingMachinesForProcessesThatKeepMoving) {
+  on_four_machines(20, [](ShellCluster& farm) {
+    farm.start(R"(for i in 1 2 3 4 5 6; do { sleep 0.1; echo $i >>/local/home; } & done; wait
+      while read -r line; do sum=$((sum + line)); done </local/home; echo $sum)",
+               NodeId{7});
+    farm.shuffle(5ms);
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "21\n");
+    for (const int node : {1, 3, 5}) EXPECT_TRUE(names_on(farm, node).empty());
+    EXPECT_EQ(farm.notices().exit_code(0), 0);
+  });
+}
+
+TEST(LocalPlaces, EndAProcessAloudThatCannotGoHome) {
+  on_four_machines(4, [](ShellCluster& farm) {
+    farm.start("(migrate 3; exec 3>/local/tie; echo >/local/home; echo wrote) & wait $!; echo $?", NodeId{7});
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "126\n");
+    EXPECT_EQ(farm.notices().exit_code(0), 1);
+  });
+}
+
+// The sitter is tied, so one of the nodes is closed and not empty.
+TEST(Drain, AdmitsOnlyAProcessOrNeedThatGoesToAThing) {
+  on_four_machines(10, [](ShellCluster& farm) {
+    farm.start(R"(write() { echo $1 >>/local/home; echo wrote; }
+      (migrate 7; exec 3>/local/tie; : >tied; sleep 30) & migrate 1
+      until [ -e tied ]; do sleep 0.1; done; echo set; sleep 3
+      migrate 7 2>/dev/null || echo refused; (write script); need write need; echo over; wait)",
+               NodeId{7});
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    set_home_draining(farm, true);
+    ASSERT_TRUE(await_output(farm, "over\n"));
+    EXPECT_FALSE(is_sealed(farm, NodeId{7}) && is_sealed(farm, NodeId{8}));
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "set\nrefused\nwrote\nwrote\nover\n");
+  });
+}
+
+// Whether the process comes just before the seal or just after it, the nodes can be stopped.
+TEST(Drain, AdmitsNobodyOnceItIsSealed) {
+  on_four_machines(60, [](ShellCluster& farm) {
+    farm.start("migrate 1; echo set; sleep 2; echo pixels >/local/home; sleep 9; echo wrote", NodeId{7});
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    Cluster& cluster = farm.cluster();
+    farm.reconnect(NodeId{1});
+    cluster.run_for(2s - cluster.random().any_scale(1s));
+    set_home_draining(farm, true);
+    ASSERT_TRUE(
+        cluster.run_until([&] { return is_sealed(farm, NodeId{7}) && is_sealed(farm, NodeId{8}); }, 8s));
+    const auto has_resident = [&] {
+      return cluster.node(NodeId{7})->kernel().resident_count() +
+                 cluster.node(NodeId{8})->kernel().resident_count() !=
+             0;
+    };
+    EXPECT_FALSE(cluster.run_until(has_resident, 3s));
+    for (const NodeId node : {NodeId{7}, NodeId{8}}) cluster.restart(node);
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "set\nwrote\n");
+    EXPECT_EQ(farm.notices().exit_code(0), 0);
   });
 }
 
@@ -304,8 +386,12 @@ TEST(Locks, HoldAndPassOnWhileNodesKeepFailing) {
     for (int number = 0; number < locks; ++number)
       EXPECT_EQ(farm.is_turned_away(farm.second, lock(number), five_verdicts), true);
 
-    cluster.on(farm.first,
-               [&](Node& node) { node.kernel().residents().at(0)->note(TriedLock{lock(0).thing.name}); });
+    bool has_let_go = false;
+    cluster.on(farm.first, [&](Node& node) {
+      node.kernel().residents().at(0)->note(TriedLock{lock(0).thing.name});
+      has_let_go = true;
+    });
+    ASSERT_TRUE(cluster.run_until([&] { return has_let_go; }, no_wait));
     EXPECT_EQ(farm.is_turned_away(farm.second, lock(0), five_verdicts), false);
     EXPECT_EQ(farm.is_turned_away(farm.first, lock(0), five_verdicts), true);
     farm.expect_nothing_left();

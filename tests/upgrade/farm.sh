@@ -24,34 +24,58 @@ everywhere() {
 	done
 }
 history_of() { for command in frames failures; do on 1 vp "$command" --json "$1"; done; }
+ended_jobs() { on 1 vp jobs --json | jq 'map(select(.name | startswith("ended")))'; }
+# A later release may give more fields.
+has_all_of() { jq -en --slurpfile old "$1" --slurpfile new "$2" '[$old, $new] | . as [$a, $b] |
+	all($a | paths(scalars); . as $path | ($a | getpath($path)) == ($b | getpath($path))) and ($a | map(length)) == ($b | map(length))' >/dev/null; }
 has_frames() { on 1 vp frames --json "$1" | jq -e "length >= $2" >/dev/null; }
 
 own_path=$PATH
 PATH=/mnt/released:$PATH
-machines 3
+ignored='' machines 3
+caching='' file_server 1 2 3
 on 1 vp count licence 7 >/dev/null
+on 1 vp share show 3 >/dev/null
+for n in $(seq 20); do
+	on $((n % 3 + 1)) vp wait "$(on 1 vp run --detach --name "ended$n" -c "echo log $n; need -r licence=1 true; exit $((n % 4))")" || true
+done
+talker=$(on 1 vp jobs --json | jq '.[] | select(.name == "ended5").job')
+cp render scene server
+wide=$(on 1 env -C files vp run --detach --retry 1 --priority 5 --name wide -c 'for n in $(seq 100); do
+	need --retry 1 -r licence=1 -o $n.exr sh -c "[ $n -le 50 ] || [ -e /mnt/upgraded ] || sleep 1000; echo $n >$n.exr; echo $n >>runs" &
+	[ $n != 50 ] || wait
+done; wait')
+await has_frames "$wide" 50
 failed=$(on 1 vp run --detach --retry 0 --name failed ./shot a b bad)
 try failed 30 on 1 vp wait "$failed"
 expect 3 ""
 unfinished=$(on 1 vp run --detach --retry 2 --name unfinished ./shot c d long)
 await test -s long.exr
 await has_frames "$unfinished" 2
-history_of "$failed" >before
 sleep 12 # The history is written late.
+records() { history_of "$failed"; ended_jobs; on 1 vp share --json | jq 'map({name, weight})'; }
+records >before
 everywhere vp cluster down --keep
 
 PATH=$own_path
 mv runs runs.before
 touch upgraded
 everywhere vp cluster up
+on 1 vp nodes | grep -F 'run `vp cluster mark`' >/dev/null || fail "no node names the upgrade's step"
+mark 1
 try unfinished 60 on 1 vp wait "$unfinished"
 expect 0 ""
 try failed 30 on 1 vp wait "$failed"
 expect 3 ""
-history_of "$failed" >after
-cmp before after || fail "the history has changed: $(diff before after)"
+try wide 60 on 1 vp wait "$wide"
+expect 0 ""
+[ "$(sort -n server/runs)" = "$(seq 100)" ] || fail "the wide shot's frames did not each run once: $(sort -n server/runs | uniq -c | grep -v ' 1 ')"
+try logs 10 on 1 vp logs "$talker"
+expect 0 "log 5"
+records >after
+has_all_of before after || fail "a record has changed: $(diff before after)"
 try resumed 30 on 1 vp wait "$(on 1 vp resume "$failed")"
 expect 0 ""
 try runs 5 cat runs
-expect 0 "long:1 bad:0"
+expect 0 "long:0 bad:0" # The release kept no checkpoint folder.
 on 1 vp count --json | jq -e '.[0] | .name == "licence" and .count == 7' >/dev/null || fail "the count has changed"

@@ -13,9 +13,11 @@
 #include "base/host_port.h"
 #include "cli/cluster/access.h"
 #include "cli/cluster/lifecycle.h"
+#include "cli/cluster/mark.h"
 #include "cli/cluster/network.h"
 #include "cli/cluster/plan.h"
 #include "cli/guard/guard.h"
+#include "cli/guard/restore.h"
 #include "cli/guard/saved_log_end.h"
 #include "mounts/verdict.h"
 #include "net/credentials.h"
@@ -44,11 +46,16 @@ Action on_servers(CLI::App& app, std::function<int(const Folder&, const std::vec
   auto words = std::make_shared<std::vector<std::string>>();
   app.add_option("NODES", *words, "Such as 3,7-9. etcd1 to etcd3 name the etcd members")->required();
   return [words, act = std::move(act)] {
-    const auto servers = parse_servers(*words, nodes_of_machine);
+    auto servers = parse_servers(*words, nodes_of_machine);
     if (!servers) return complain(usage_error, servers.error());
     return with_folder([&](const Folder& folder) {
       const auto planned = folder.planned();
-      for (const Server server : *servers) {
+      std::map<NodeId, Server> by_node;
+      for (const Server server : planned) {
+        if (server.is_node()) by_node.emplace(folder.node_of(server), server);
+      }
+      for (Server& server : *servers) {
+        if (server.is_node() && by_node.contains(server.node())) server = by_node.at(server.node());
         if (!std::ranges::binary_search(planned, server))
           return complain(final_no, fmt::format("{} has no {}", folder.path().native(), server.name()));
       }
@@ -59,6 +66,11 @@ Action on_servers(CLI::App& app, std::function<int(const Folder&, const std::vec
 
 void add_no_work(CLI::App& app, std::string& nodes) {
   app.add_option("--no-work", nodes, "Nodes or machines that only serve clients, such as 3,7-9,desk4");
+}
+
+void add_counts_changes(CLI::App& app, bool& flag) {
+  app.add_flag("--counts-changes", flag,
+               "These folders' NFS 4 servers count changes, so jobs may use them without lookupcache=none");
 }
 
 void add_mount_options(CLI::App& app, PlaceOptions& places) {
@@ -73,9 +85,12 @@ void add_mount_options(CLI::App& app, PlaceOptions& places) {
       mounts::objection_to_declared_mount);
   add("--refreshable", places.refreshable, "A shared mount, or a type of them, that caches as NFS 4 does",
       mounts::objection_to_declared_mount);
+  add("--ignore", places.ignored, "A network mount, or a type of them, that a farm's machines need not have",
+      mounts::objection_to_declared_mount);
   add("--unchanging", places.unchanging,
       "A shared path that never changes under running jobs, such as installed software",
       mounts::objection_to_unchanging);
+  add_counts_changes(app, places.counts_changes);
 }
 
 void add_place_options(CLI::App& app, PlaceOptions& places) {
@@ -250,6 +265,15 @@ Action plan(CLI::App& app) {
   app.add_option("--port", options->first_port,
                  "The first of the ports to use: two for etcd, then one a node")
       ->check(CLI::Range(1, 64000));
+  auto* joiner =
+      app.add_option("--joiner", options->joiner,
+                     "Also write this folder, which any number of other machines can use as it is. In --tag, "
+                     "--transient, --devices and --no-work, `joiner` stands for those")
+          ->type_name("FOLDER");
+  app.add_option("--leave-after-idle", options->leave_after_idle,
+                 "Seconds with no work, after which a transient joiner leaves")
+      ->check(CLI::Range(1, 366 * 86'400))
+      ->needs(joiner);
   add_no_work(app, options->no_work);
   add_place_options(app, options->places);
   add_lease(app, options->lease_ms);
@@ -262,10 +286,28 @@ Action plan(CLI::App& app) {
           "or, with the Debian package and systemd:\n"
           "  vpd-setup THE_COPY\n",
           parent->as<std::string>());
-      if (options->machines.size() > 1 && options->places.scratch.empty())
+      const bool has_joiner = !options->joiner.empty();
+      if (has_joiner)
+        fmt::print("Any other machine joins likewise, with a copy of {}.\n", options->joiner.native());
+      if ((options->machines.size() > 1 || has_joiner) && options->places.scratch.empty())
         warn("with no --scratch, jobs' /tmp and /var/tmp are empty and read-only, and TMPDIR is unset");
     }));
   };
+}
+
+Action mark(CLI::App& app) {
+  auto options = std::make_shared<MarkOptions>();
+  auto* paths = app.add_option("FOLDER", options->paths,
+                               "Default: this machine's `scratch`, `history` and undeclared network mounts");
+  auto* tag = app.add_option("--tag", options->tag, "Only the nodes with this tag need them")
+                  ->check(objection_to_label)
+                  ->needs(paths);
+  app.add_flag("--ignore", options->ignores, "No node needs these mounts, or those of these types")
+      ->needs(paths)
+      ->excludes(tag);
+  add_counts_changes(app, options->counts_changes);
+  app.add_flag("--list", options->lists, "Only show what is declared")->excludes(paths, "--counts-changes");
+  return [options] { return cluster_mark(*options); };
 }
 
 Action credentials(CLI::App& app) {
@@ -279,6 +321,61 @@ Action on_member(CLI::App& app) {
   const auto* config =
       app.add_option("CONFIG", "The member's file, such as /etc/vproc/etcd.json")->required();
   return [config] { return status_of(guard::Member::load(config->as<std::string>()).and_then(act)); };
+}
+
+// The one that is named, or else those of the folder VP_CLUSTER, or else the service's.
+Outcome<std::vector<guard::Member>> members_here(const CLI::Option& config) {
+  std::vector<std::filesystem::path> files;
+  if (const auto folder = Folder::open(net::own_cluster_folder()); folder && config.empty()) {
+    for (const Server server : folder->planned()) {
+      if (folder->is_running(server))
+        return net::failure(server.name() +
+                            " is running: first stop the cluster, with `vp cluster down --keep`");
+      if (!server.is_node()) files.push_back(absolute(folder->secret(server.config_name())));
+    }
+  }
+  if (files.empty()) files.emplace_back(config.empty() ? "/etc/vproc/etcd.json" : config.as<std::string>());
+  std::vector<guard::Member> members;
+  for (const auto& file : files) {
+    auto member = guard::Member::load(file);
+    if (!member) return net::failure(member.error());
+    members.push_back(std::move(*member));
+  }
+  return members;
+}
+
+Action begin_store(CLI::App& app, std::function<Outcome<std::string>(const guard::Beginning&)> begin) {
+  app.footer(
+      "Stop every vpd and etcd member first, and run this on each member's machine. All must print the same\n"
+      "token. A member's former data is kept in its folder, as member.before, and can never join again.");
+  const auto* config =
+      app.add_option("CONFIG", "The member's file. By default those in VP_CLUSTER, or /etc/vproc/etcd.json");
+  auto given = std::make_shared<std::string>();
+  app.add_option("--token", *given,
+                 "The one that the other machines have printed, if this one has printed another");
+  return [=, begin = std::move(begin)] {
+    const auto token = members_here(*config).and_then([&](const std::vector<guard::Member>& members) {
+      return begin({members, *given});
+    });
+    return status_of(token.map([](const std::string& text) { fmt::print("token {}\n", text); }));
+  };
+}
+
+Action found(CLI::App& app) { return begin_store(app, guard::found); }
+
+Action restore(CLI::App& app) {
+  const auto* file =
+      app.add_option("FILE", "From `etcdctl snapshot save`. The same one on each machine")->required();
+  const auto* is_bare =
+      app.add_flag("--skip-hash-check")->description("FILE is a member's own database, member/snap/db");
+  auto path = std::make_shared<std::filesystem::path>();
+  const Action begin = begin_store(app, [=](const guard::Beginning& beginning) {
+    return guard::restore(beginning, *path, !is_bare->empty());
+  });
+  return [=] {
+    *path = std::filesystem::absolute(file->as<std::string>());  // To load a member is to enter its folder.
+    return begin();
+  };
 }
 
 Action ticket(CLI::App& app) {
@@ -336,10 +433,13 @@ const Command cluster(
       add("degrade", "Delay or lose what nodes send", degrade);
       add("heal", "Undo every partition and degrade", heal);
       add("plan", "Write the configuration and credentials for several machines", plan);
+      add("mark", "Declare shared folders, without which no node takes work", mark);
       add("etcd", "Run an etcd member in the foreground, as soon as its vote can lose no data",
           on_member<guard::become_etcd>);
       add("vouch", "Start a waiting etcd member, on your word that no member's disk is an old copy",
           on_member<guard::SavedLogEnd::vouch>);
+      add("restore", "Put etcd back from a snapshot", restore);
+      add("found", "Begin etcd anew, with no records", found);
       add("credentials", "Make the secret that a cluster's daemons share", credentials);
       add("ticket", "Save your proof of identity, to use the cluster from a machine with no node", ticket);
       add("revoke", "Void all the tickets that a user has been given", revoke);

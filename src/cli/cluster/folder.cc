@@ -69,6 +69,19 @@ fs::path stop_note_of(const Folder& folder, Server server) {
   return folder.secret(server.name() + ".stopping");
 }
 
+// Without quotes. Empty if the file has no such line.
+std::string setting_in(const std::string& config, std::string_view key) {
+  std::vector<std::string> lines;
+  for (std::string& line : boost::split(lines, config, [](char c) { return c == '\n'; })) {
+    std::erase_if(line,
+                  [](char c) { return std::string_view(" \t\r\"'").find(c) != std::string_view::npos; });
+    const std::size_t equals = line.find('=');
+    if (equals == key.size() && line.starts_with(key))
+      return line.substr(0, line.find('#')).substr(equals + 1);
+  }
+  return "";
+}
+
 // In the child. Returns only on failure.
 void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command,
             bool is_batch) {
@@ -186,6 +199,19 @@ std::vector<Server> Folder::planned() const {
   return servers;
 }
 
+NodeId Folder::node_of(Server daemon) const {
+  const std::string config = net::read_file(secret(daemon.config_name())).value_or("");
+  if (setting_in(config, "node") != "auto") return daemon.node();
+  const std::string given = setting_in(config, "address");
+  const auto address = net::Address::resolve(given);
+  const net::Directory directory(path_);
+  for (const NodeId node : directory.nodes()) {
+    const auto entry = directory.find(node);
+    if (entry && (given.empty() || (address && entry->address == address->text()))) return node;
+  }
+  return no_node;
+}
+
 void Folder::claim() const {
   struct flock lock = lock_of({Server::Kind::node, 0});
   ::fcntl(locks_.get(), F_SETLKW, &lock);
@@ -255,7 +281,7 @@ Outcome<> Folder::kill(const std::vector<Server>& servers) const {
   if (auto seen = check_in_sight(servers); !seen) return seen;
   std::vector<NodeId> nodes;
   for (const Server server : servers) {
-    if (server.is_node()) nodes.push_back(server.node());
+    if (server.is_node()) nodes.push_back(node_of(server));
   }
   if (const auto credentials = net::Credentials::load(secret("credentials")))
     obituary::hush(*credentials, nodes);

@@ -56,6 +56,8 @@ class Folder {
   Outcome<guard::Member> member(Server server) const;
   // Those that have a configuration here, etcd members first.
   std::vector<Server> planned() const;
+  // A daemon's own number, unless its file says "auto": then the one that it has taken, or no_node.
+  NodeId node_of(Server daemon) const;
 
   // Keeps another `up` or `down` waiting, for as long as this Folder lasts.
   void claim() const;

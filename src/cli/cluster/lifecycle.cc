@@ -7,11 +7,14 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/cluster/mark.h"
 #include "cli/cluster/plan.h"
 #include "cli/guard/saved_log_end.h"
 #include "cli/history/inquiry.h"
 #include "cli/report.h"
 #include "cli/table.h"
+#include "client/client.h"
+#include "client/farm_requests.h"
 #include "files/own_tapes.h"
 #include "net/dialer.h"
 #include "net/directory.h"
@@ -25,6 +28,7 @@ namespace {
 using net::failure;
 
 constexpr std::uint16_t default_nodes = 4;
+constexpr Duration time_to_take_work = 10s;
 
 // Holds back Ctrl-C and its like, so that an interrupted start can clean up.
 class Interruption {
@@ -110,9 +114,9 @@ Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, 
   Instant next_roll_call{};
   for (const Server node : nodes_among(servers)) {
     while (true) {
-      const bool announced = net::Directory(folder.path()).find(node.node()).has_value();
-      if (announced) {
-        const auto dialed = dialer.connect({.node = node.node(), .timeout = 0s});
+      const NodeId number = folder.node_of(node);
+      if (net::Directory(folder.path()).find(number)) {
+        const auto dialed = dialer.connect({.node = number, .timeout = 0s});
         if (dialed && is_complete(dialed->muster, members)) break;
       }
       if (interruption.happened()) return failure("interrupted");
@@ -159,8 +163,8 @@ Outcome<> await_etcd(const Folder& folder, const std::vector<Server>& servers, U
       if (has_vote(*member, *pid) && (until == Until::voting || member->has_caught_up())) break;
       if (interruption.happened()) return failure("interrupted");
       if (net::now() > deadline) {
-        return failure(fmt::format("{} still waits for other members after {} s{}", server.name(),
-                                   patience / 1s, last_words(folder, server)));
+        return failure(
+            fmt::format("{} still waits for other members{}", server.name(), last_words(folder, server)));
       }
     }
   }
@@ -180,6 +184,27 @@ std::vector<Server> founders(std::vector<Server> servers, std::size_t node_count
 bool is_part_of_farm(const Folder& folder) {
   std::error_code ignored;
   return !nodes_among(folder.planned()).empty() && !exists(folder.secret("host"), ignored);
+}
+
+// Until each of a farm's nodes takes work, or will not before something is done about it. One that has yet to
+// mount the farm's /tmp starts again meanwhile. A file server may be stalled, so the wait has an end.
+Outcome<> await_work(const Folder& folder, const std::vector<Server>& servers,
+                     const Interruption& interruption) {
+  if (!is_part_of_farm(folder)) return {};
+  const Instant deadline = net::now() + time_to_take_work;
+  for (const Server server : nodes_among(servers)) {
+    for (; net::now() < deadline; std::this_thread::sleep_for(20ms)) {
+      if (interruption.happened()) return failure("interrupted");
+      if (!folder.is_running(server))
+        return failure(fmt::format("{} has stopped{}", server.name(), last_words(folder, server)));
+      const NodeId number = folder.node_of(server);
+      if (!net::Directory(folder.path()).find(number)) continue;
+      ::setenv("VP_NODE", std::to_string(number_of(number)).c_str(), 1);
+      const auto node = client::ask(client::DeclareFolder{});
+      if (node && !node->is_getting_ready) break;
+    }
+  }
+  return {};
 }
 
 Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
@@ -217,8 +242,17 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
         std::ranges::count_if(nodes_among(wave), std::bind_front(takes_work, std::cref(folder)));
     return await_ready(folder, wave, workers, options.patience(), interruption);
   };
+  // Only a member's guard can say why there is no store.
+  const auto with_reasons_of_etcd = [&](std::string why) {
+    for (const Server server : servers) {
+      const auto voting = await_etcd(folder, {server}, Until::voting, 0s, interruption);
+      if (!voting && !interruption.happened()) why += '\n' + voting.error();
+    }
+    return why;
+  };
   return start(earlier.empty() ? founders(servers, node_count) : servers)
       .and_then([&] { return start(servers); })
+      .map_error(with_reasons_of_etcd)
       .and_then(
           [&] { return await_etcd(folder, servers, Until::caught_up, options.patience(), interruption); });
 }
@@ -264,6 +298,7 @@ int start_the_rest(const Folder& folder, const UpOptions& options, const std::ve
                 : await_etcd(folder, {server}, Until::caught_up, options.patience(), interruption);
     if (ready) fmt::print("{} is up again\n", server.name());
   }
+  if (ready) ready = await_work(folder, servers, interruption);
   // A member may have been waiting for these.
   if (ready) ready = await_etcd(folder, folder.planned(), Until::voting, options.patience(), interruption);
   return ready ? success : complain(final_no, ready.error());
@@ -313,6 +348,9 @@ int cluster_up(const UpOptions& options) {
     }
     return complain(final_no, started.error());
   }
+  auto working = await_work(*folder, earlier, interruption);
+  if (working && joins_farm && mark_for_new_farm()) working = await_work(*folder, earlier, interruption);
+  if (!working) return complain(final_no, working.error());
   const std::size_t count = nodes_among(folder->planned()).size();
   fmt::print("{} {} up in {} ({:.1f} s)\n", count, count == 1 ? "node is" : "nodes are",
              folder->path().native(), (net::now() - began) / 100ms / 10.0);
@@ -350,6 +388,7 @@ int cluster_restart(const Folder& folder, const std::vector<Server>& servers, co
   if (!started) return complain(final_no, started.error());
   auto ready = await_etcd(folder, options.no_wait ? wiped : servers, Until::voting, 30s, interruption);
   if (ready && !options.no_wait) ready = await_ready(folder, servers, 0, 30s, interruption);
+  if (ready && !options.no_wait) ready = await_work(folder, servers, interruption);
   return ready ? success : complain(try_again, ready.error());
 }
 
@@ -376,7 +415,8 @@ int cluster_status(const Folder& folder, bool json) {
   Table table({"name", "node", "pid", "log"}, json);
   for (const Server server : folder.planned()) {
     const auto pid = folder.pid_of(server);
-    table.add({server.name(), server.is_node() ? Cell(std::int64_t{server.number}) : Cell(),
+    const NodeId node = server.is_node() ? folder.node_of(server) : no_node;
+    table.add({server.name(), node != no_node ? Cell(std::int64_t{number_of(node)}) : Cell(),
                pid ? Cell(*pid) : Cell(), folder.log_of(server).native()});
   }
   table.print();

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "cli/cluster/certificate.h"
+#include "cli/cluster/mark.h"
 #include "link/roster.h"
 #include "net/credentials.h"
 #include "vproc/tenancy.h"
@@ -25,6 +26,7 @@ using net::failure;
 using Files = std::map<std::string, std::string>;
 
 constexpr std::string_view no_work_setting = "takes_work = false\n";
+constexpr std::string_view transient_setting = "transient = true\n";
 constexpr std::uint16_t local_ports = 21000;  // Below the range from which the kernel picks.
 static_assert(local_ports + max_node < 32768);
 
@@ -174,7 +176,7 @@ Outcome<OwnSettings> own_settings(const std::string& no_work, const RoomOptions&
   if (!room.transient.empty()) {
     const auto nodes = named_by("--transient", room.transient);
     if (!nodes) return failure(nodes.error());
-    for (const Server node : *nodes) settings[node] += "transient = true\n";
+    for (const Server node : *nodes) settings[node] += transient_setting;
     if (settings.size() == count) return failure("--transient leaves no node that could run a script");
   }
   std::map<Server, std::set<std::string>> tags;
@@ -197,8 +199,8 @@ Outcome<OwnSettings> own_settings(const std::string& no_work, const RoomOptions&
   return add_devices(settings, devices, is_local ? 1 : nodes_each).map([&] { return settings; });
 }
 
-Json etcd_config(std::size_t index, const std::string& client_url,
-                 const std::vector<std::string>& peer_urls) {
+Json etcd_config(std::size_t index, const std::string& client_url, const std::vector<std::string>& peer_urls,
+                 const std::string& token) {
   std::vector<std::string> members;
   for (const std::string& url : peer_urls) members.push_back(etcd_member(members.size()).name() + "=" + url);
   return {{"name", etcd_member(index).name()},
@@ -208,6 +210,7 @@ Json etcd_config(std::size_t index, const std::string& client_url,
           {"listen-peer-urls", peer_urls[index]},
           {"initial-advertise-peer-urls", peer_urls[index]},
           {"initial-cluster", fmt::to_string(fmt::join(members, ","))},
+          {"initial-cluster-token", token},
           {"pre-vote", true},  // A member that was cut off does not unseat the leader on its return.
           // The guard checks that both others are well. etcd's own check would hold it up for 5 s.
           {"strict-reconfig-check", false},
@@ -216,6 +219,16 @@ Json etcd_config(std::size_t index, const std::string& client_url,
           {"snapshot-count", 5000},
           {"logger", "zap"},
           {"log-level", "warn"}};
+}
+
+std::string new_token() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}-0", random(), random());
+}
+
+void add_founder(Files& files, std::size_t index, const Json& config) {
+  files[etcd_member(index).config_name()] = config.dump(2);
+  files[config["data-dir"].get<std::string>().append(guard::Member::order_suffix)] = "";
 }
 
 // Each cluster has a loopback address of its own, so that two never want the same port.
@@ -229,6 +242,8 @@ Outcome<std::string> choose_host(const Folder& folder) {
   return net::system_failure(fmt::format("cannot use port {} on a loopback address", local_ports + 1));
 }
 
+bool is_loopback(const std::string& host) { return host.starts_with("127.") || host == "[::1]"; }
+
 Outcome<std::vector<std::string>> hosts_of(const std::vector<std::string>& machines) {
   std::vector<std::string> hosts;
   for (const std::string& machine : machines) {
@@ -239,9 +254,6 @@ Outcome<std::vector<std::string>> hosts_of(const std::vector<std::string>& machi
     hosts.push_back(host);
   }
   // Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
-  const auto is_loopback = [](const std::string& host) {
-    return host.starts_with("127.") || host == "[::1]";
-  };
   const auto own = std::ranges::find_if(hosts, is_loopback);
   if (own != hosts.end() && !std::ranges::all_of(hosts, is_loopback)) {
     return failure(
@@ -258,29 +270,47 @@ std::vector<std::string> etcd_urls(const std::vector<std::string>& hosts, int po
   return urls;
 }
 
+// What the files of a farm's machines and of its joiners have alike.
+std::string farm_settings(const FarmPlan& plan, const std::vector<std::string>& hosts,
+                          const std::string& folders) {
+  const bool is_alone = hosts.size() == 1 && plan.joiner.empty();
+  return fmt::format(
+      "{}{}{}{}\n[etcd]\nendpoints = {}\nca = \"etcd.crt\"\ncertificate = \"etcd.crt\"\nkey = \"etcd.key\"\n",
+      is_alone ? "single_machine = true\n" : "", settings_for(plan.places), lease_setting(plan.lease_ms),
+      folders, Json(etcd_urls(hosts, plan.first_port)).dump());
+}
+
+// A planned machine may first start after joiners have, so they keep clear of its numbers.
+Files joiner_files(const FarmPlan& plan, OwnSettings own, const std::string& shared_settings) {
+  const Server first{Server::Kind::node,
+                     static_cast<std::uint16_t>(plan.machines.size() * plan.nodes_each + 1)};
+  std::string config = fmt::format(
+      "node = \"auto\"\nlowest_node = {}\nport = {}\ncredentials = \"credentials\"\nfolder = \"..\"\n{}",
+      first.number, plan.first_port + 2, own[first]);
+  if (plan.leave_after_idle != 0) config += fmt::format("leave_after_idle = {}\n", plan.leave_after_idle);
+  return {{Server{Server::Kind::node, 1}.config_name(),
+           config + settings_for(plan.room, first, 1) + shared_settings}};
+}
+
 Files machine_files(const FarmPlan& plan, OwnSettings own, const std::vector<std::string>& hosts,
-                    std::size_t index) {
+                    const std::string& shared_settings, std::size_t index, const std::string& token) {
   const auto client_urls = etcd_urls(hosts, plan.first_port);
   Files files;
   if (index < client_urls.size()) {
-    Json config = etcd_config(index, client_urls[index], etcd_urls(hosts, plan.first_port + 1));
+    Json config = etcd_config(index, client_urls[index], etcd_urls(hosts, plan.first_port + 1), token);
     config["client-transport-security"] =
         config["peer-transport-security"] = {{"cert-file", "etcd.crt"},
                                              {"key-file", "etcd.key"},
                                              {"trusted-ca-file", "etcd.crt"},
                                              {"client-cert-auth", true}};
-    files[etcd_member(index).config_name()] = config.dump(2);
+    add_founder(files, index, config);
   }
-  const auto rest = fmt::format(
-      "machine = {}\n\n[etcd]\nendpoints = {}\nca = \"etcd.crt\"\ncertificate = \"etcd.crt\"\nkey = "
-      "\"etcd.key\"\n",
-      Json(plan.machines[index]).dump(), Json(client_urls).dump());
+  const auto rest = fmt::format("machine = {}\n{}", Json(plan.machines[index]).dump(), shared_settings);
   for (std::size_t i = 0; i < plan.nodes_each; ++i) {
     const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
-    files[node.config_name()] = node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
-                                            own[node] + (hosts.size() == 1 ? "single_machine = true\n" : "") +
-                                                settings_for(plan.places) + lease_setting(plan.lease_ms) +
-                                                settings_for(plan.room, node, plan.nodes_each) + rest);
+    files[node.config_name()] =
+        node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
+                    own[node] + settings_for(plan.room, node, plan.nodes_each) + rest);
   }
   return files;
 }
@@ -310,9 +340,11 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
     endpoints.push_back("unix:" + etcd_member(i).socket_name());
     peer_urls.push_back(fmt::format("unix://{}:2380", etcd_member(i).name()));
   }
-  for (std::size_t i = 0; i < Server::etcd_members; ++i)
-    files[etcd_member(i).config_name()] =
-        etcd_config(i, "unix://" + etcd_member(i).socket_name(), peer_urls).dump(2);
+  // A store that has been founded keeps its files, which name its cluster.
+  const std::string token = new_token();
+  const bool is_new = std::ranges::none_of(folder.planned(), &Server::is_node);
+  for (std::size_t i = 0; is_new && i < Server::etcd_members; ++i)
+    add_founder(files, i, etcd_config(i, "unix://" + etcd_member(i).socket_name(), peer_urls, token));
 
   const auto rest = fmt::format("transport = \"{}\"\nfaults = \"faults\"\n\n[etcd]\nendpoints = {}\n",
                                 plan.transport, Json(endpoints).dump());
@@ -325,27 +357,52 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   // Nothing is removed until all is written, since a folder with no plan is taken for a new cluster's.
   if (auto written = write_all(folder, files); !written) return written;
   for (const Server old : folder.planned()) {
-    if (!files.contains(old.config_name())) fs::remove(folder.secret(old.config_name()), ignored);
+    if (old.is_node() && !files.contains(old.config_name()))
+      fs::remove(folder.secret(old.config_name()), ignored);
   }
   return {};
 }
 
 Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
-  if (plan.machines.size() * plan.nodes_each > max_node)
+  const bool has_joiner = !plan.joiner.empty();
+  if (plan.machines.size() * plan.nodes_each + (has_joiner ? 1 : 0) > max_node)
     return failure(fmt::format("a cluster can have {} nodes at most", max_node));
   if (const std::size_t ports = 2 + plan.nodes_each; plan.first_port + ports > 1 << 16)
     return failure(
         fmt::format("each machine needs {} ports, so --port can be {} at most", ports, (1 << 16) - ports));
-  const auto own = own_settings(plan.no_work, plan.room, plan.machines, plan.nodes_each, /*is_local=*/false);
+  std::vector<std::string> names = plan.machines;
+  if (has_joiner) names.emplace_back("joiner");
+  const auto own = own_settings(plan.no_work, plan.room, names, plan.nodes_each, /*is_local=*/false);
   if (!own) return failure(own.error());
-  if (std::error_code ignored; exists(parent, ignored) && !is_empty(parent, ignored))
-    return failure(fmt::format("{} is not empty", parent.native()));
+  const Files joiners_own = has_joiner ? joiner_files(plan, *own, "") : Files();
+  if (plan.leave_after_idle != 0 && joiners_own.begin()->second.find(transient_setting) == std::string::npos)
+    return failure("--leave-after-idle needs --transient joiner");
+  for (const fs::path& folder : {parent, plan.joiner}) {
+    if (std::error_code ignored; exists(folder, ignored) && !is_empty(folder, ignored))
+      return failure(fmt::format("{} is not empty", folder.native()));
+  }
+  const auto is_joiners = [&](const std::string& machine) {
+    return weakly_canonical(absolute(parent / machine / ".")) ==
+           weakly_canonical(absolute(plan.joiner / "."));
+  };
+  if (has_joiner && std::ranges::any_of(plan.machines, is_joiners))
+    return failure(fmt::format("{} is a planned machine's folder", plan.joiner.native()));
   const auto hosts = hosts_of(plan.machines);
   if (!hosts) return failure(hosts.error());
   const auto certificate =
       make_certificate({hosts->begin(), hosts->begin() + std::ssize(etcd_urls(*hosts, 0))});
   if (!certificate) return failure(certificate.error());
 
+  const auto marked = is_loopback(hosts->front())
+                          ? FolderSettings()
+                          : mark_visible_folders(plan.places, /*is_one_machine=*/names.size() == 1);
+  if (!marked) return failure(marked.error());
+  std::string folders;
+  for (const auto& [key, value] : *marked)
+    folders += fmt::format("shared.{} = {}\n", Json(key).dump(), Json(value).dump());
+
+  const std::string settings = farm_settings(plan, *hosts, folders);
+  const std::string token = new_token();
   Files shared{{"etcd.crt", certificate->certificate}, {"etcd.key", certificate->key}};
   for (std::size_t index = 0; index < hosts->size(); ++index) {
     const auto folder = Folder::create(parent / plan.machines[index]);
@@ -356,11 +413,15 @@ Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
       if (!secret) return failure(secret.error());
       shared["credentials"] = *secret;
     }
-    Files files = machine_files(plan, *own, *hosts, index);
+    Files files = machine_files(plan, *own, *hosts, settings, index, token);
     files.insert(shared.begin(), shared.end());
     if (auto written = write_all(*folder, files); !written) return written;
   }
-  return {};
+  if (!has_joiner) return {};
+  shared.merge(joiner_files(plan, *own, settings));
+  return Folder::create(plan.joiner).and_then([&](const Folder& folder) {
+    return write_all(folder, shared);
+  });
 }
 
 }  // namespace vproc::cli

@@ -10,11 +10,12 @@ namespace vproc::cli {
 struct PlaceOptions {
   std::string scratch, history;
   std::vector<std::string> local, untied, uncompared;
-  std::vector<std::string> exact, refreshable, unchanging;  // docs/shared-paths.md
+  std::vector<std::string> exact, refreshable, unchanging, ignored;  // docs/shared-paths.md
+  bool counts_changes = false;
 
   bool empty() const {
     return scratch.empty() && local.empty() && untied.empty() && uncompared.empty() && exact.empty() &&
-           refreshable.empty() && unchanging.empty();
+           refreshable.empty() && unchanging.empty() && ignored.empty() && !counts_changes;
   }
 };
 
@@ -61,6 +62,9 @@ struct FarmPlan {
   PlaceOptions places;
   unsigned lease_ms = 0;
   RoomOptions room;
+  // A folder for any number of further machines, with one node each. In lists of nodes it is `joiner`.
+  std::filesystem::path joiner;
+  unsigned leave_after_idle = 0;  // Seconds, for those. 0: never.
 };
 
 // A folder for each machine, below `parent`.

@@ -17,12 +17,20 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
+// etcd passes over a key that it does not know.
+constexpr const char* token_key = "initial-cluster-token";
+constexpr const char* cluster_key = "vproc-cluster-id";
+
 Outcome<Json> read_settings(const fs::path& config) {
   return net::read_file(config).and_then([&](const std::string& text) -> Outcome<Json> {
     Json settings = Json::parse(text, nullptr, false);
     for (const char* key : {"name", "data-dir", "listen-peer-urls", "initial-cluster"}) {
       if (!settings.is_object() || !settings[key].is_string())
         return net::failure(fmt::format("{} is not a JSON object with \"{}\"", config.native(), key));
+    }
+    for (const char* key : {token_key, cluster_key}) {
+      if (settings.contains(key) && !settings[key].is_string())
+        return net::failure(fmt::format("\"{}\" in {} must be a string", key, config.native()));
     }
     return settings;
   });
@@ -36,13 +44,16 @@ Outcome<Member> Member::load(const fs::path& config) {
   Member member{.config = absolute(config),
                 .name = settings->value("name", ""),
                 .peer_url = settings->value("listen-peer-urls", ""),
-                .initial_cluster = settings->value("initial-cluster", "")};
+                .initial_cluster = settings->value("initial-cluster", ""),
+                .token = settings->value(token_key, "")};
+  const std::string id = settings->value(cluster_key, "");
+  std::from_chars(id.data(), id.data() + id.size(), member.restored_cluster, 16);
   if (::chdir(member.config.parent_path().c_str()) != 0) return net::system_failure(config.native());
   const auto credentials = net::Credentials::load(fs::current_path() / "credentials");
   if (!credentials) return net::failure(credentials.error());
   member.cluster = credentials->fingerprint();
   member.keys = credentials->accepted_keys("roll call");
-  member.data = fs::current_path() / settings->value("data-dir", "");
+  member.data = (fs::current_path() / settings->value("data-dir", "") / "").parent_path();
   std::vector<std::string> all;
   for (const std::string& item : boost::split(all, member.initial_cluster, [](char c) { return c == ','; })) {
     if (!item.starts_with(member.name + "=")) member.others.push_back(item.substr(item.find('=') + 1));
@@ -62,6 +73,7 @@ Outcome<> Member::check_has_others() const {
 Outcome<> Member::begin_joining() const {
   if (auto checked = check_has_others(); !checked) return checked;
   ::mkdir(data.c_str(), 0700);
+  ::unlink(order_to_found().c_str());
   return read_settings(config).and_then([&](Json settings) {
     settings["initial-cluster-state"] = "existing";
     return net::write_file(joining_config(), settings.dump(2), 0600);
@@ -76,6 +88,21 @@ Outcome<> Member::remove_data() const {
 }
 
 void Member::end_joining() const { ::unlink(joining_config().c_str()); }
+
+bool Member::has_order_to_found() const { return ::access(order_to_found().c_str(), F_OK) == 0; }
+
+void Member::drop_order_if_founded() const {
+  if (has_order_to_found() && !etcd::read_log_end(data).is_unused()) ::unlink(order_to_found().c_str());
+}
+
+Outcome<> Member::name_cluster(const std::string& new_token, std::uint64_t cluster_id) const {
+  return read_settings(config).and_then([&](Json settings) {
+    settings[token_key] = new_token;
+    settings.erase(cluster_key);
+    if (cluster_id != 0) settings[cluster_key] = fmt::format("{:x}", cluster_id);
+    return net::write_file(config, settings.dump(2), 0600);
+  });
+}
 
 bool Member::has_caught_up() const {
   return call(peer_url, etcd::range_request("", {"nothing"})).has_value();

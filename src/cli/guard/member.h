@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "etcd/connection.h"
+#include "etcd/wal.h"
 #include "net/credentials.h"
 
 namespace vproc::guard {
@@ -23,9 +24,11 @@ struct Member {
   std::string name;
   std::string peer_url;
   std::string initial_cluster;
-  std::vector<std::string> others;  // Their peer URLs: two, or none.
-  std::uint64_t cluster = 0;        // The credentials' fingerprint.
-  std::vector<net::Key> keys;       // It signs what it tells the others with the first, and accepts any.
+  std::string token;                   // etcd makes the IDs of a new cluster from it.
+  std::uint64_t restored_cluster = 0;  // The ID that the last restore made, if there was one.
+  std::vector<std::string> others;     // Their peer URLs: two, or none.
+  std::uint64_t cluster = 0;           // The credentials' fingerprint.
+  std::vector<net::Key> keys;          // It signs what it tells the others with the first, and accepts any.
 
   // From when its data is given up until it has a vote again, under a new ID. For that long its folder holds
   // the configuration with which it joins.
@@ -35,6 +38,18 @@ struct Member {
   Outcome<> begin_joining() const;
   void end_joining() const;
   Outcome<> remove_data() const;
+
+  // An empty file, from `vp cluster plan` or `found`, that lasts until the store has had a leader.
+  static constexpr std::string_view order_suffix = ".founding";
+  std::filesystem::path order_to_found() const { return data.native() + std::string(order_suffix); }
+  bool has_order_to_found() const;
+  bool is_founding(const etcd::LogEnd& log) const { return has_order_to_found() && log.is_unused(); }
+  void drop_order_if_founded() const;
+  bool is_foreign(const etcd::LogEnd& log) const {
+    return restored_cluster != 0 && log.cluster != 0 && log.cluster != restored_cluster;
+  }
+  // Rewrites its file. `cluster_id` is 0 for one that is yet to be founded.
+  Outcome<> name_cluster(const std::string& new_token, std::uint64_t cluster_id) const;
 
   // Whether it answers, with all that has been committed.
   bool has_caught_up() const;

@@ -7,7 +7,6 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/read.hpp>
-#include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 #include <random>
 
@@ -57,24 +56,16 @@ std::optional<asio::generic::stream_protocol::endpoint> place_of(const std::stri
 }
 
 // All that is said there before it hangs up.
-std::optional<std::string> reply_to(const std::string& question, const std::string& peer_url,
-                                    asio::ssl::context* tls = nullptr) {
+std::optional<std::string> reply_to(const std::string& question, const std::string& peer_url) {
   const auto place = place_of(peer_url);
   if (!place) return std::nullopt;
   std::optional<std::string> reply;
   asio::io_context loop;
   asio::generic::stream_protocol::socket socket(loop);
-  std::optional<asio::ssl::stream<decltype(socket)&>> secured;
-  const auto converse = [&](auto& stream, error_code error) {
-    if (!error) asio::write(stream, asio::buffer(question), error);
-    std::ignore = ::shutdown(socket.native_handle(), SHUT_WR);  // Or etcd may take 5 s to hang up.
-    if (!error) asio::async_read(stream, asio::dynamic_buffer(reply.emplace(), max_answer), [](auto...) {});
-  };
   socket.async_connect(*place, [&](error_code error) {
-    if (error || tls == nullptr) return converse(socket, error);
-    secured.emplace(socket, *tls);
-    secured->async_handshake(asio::ssl::stream_base::client,
-                             [&](error_code refusal) { converse(*secured, refusal); });
+    if (!error) asio::write(socket, asio::buffer(question), error);
+    std::ignore = ::shutdown(socket.native_handle(), SHUT_WR);  // Or etcd may take 5 s to hang up.
+    if (!error) asio::async_read(socket, asio::dynamic_buffer(reply.emplace(), max_answer), [](auto...) {});
   });
   loop.run_for(1s);
   return loop.stopped() ? reply : std::nullopt;
@@ -134,17 +125,8 @@ std::optional<Standing> RollCall::ask(const Member& asker, const std::string& pe
 }
 
 // It asks in nobody's name, since it keeps no answer.
-bool RollCall::finds_running(const std::string& peer_url) {
-  const auto reply = reply_to(new_question(""), peer_url);
-  return reply && !decode<Answer>(*reply);
-}
-
-// Without a leader it serves no client, but it tells its peers which members it knows.
-std::optional<bool> RollCall::runs_with_data(const std::string& peer_url) {
-  const auto tls = peer_url.starts_with("https:") ? load_members_credentials() : nullptr;
-  const auto reply = reply_to("GET /members HTTP/1.0\r\n\r\n", peer_url, tls.get());
-  if (!reply || !reply->starts_with("HTTP/1.0 200")) return std::nullopt;
-  return reply->find("peerURLs") != std::string::npos;
+bool RollCall::finds_anybody(const std::string& peer_url) {
+  return reply_to(new_question(""), peer_url).has_value();
 }
 
 }  // namespace vproc::guard

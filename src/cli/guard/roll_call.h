@@ -25,10 +25,8 @@ class RollCall {
 
   // Empty unless the member with that URL is waiting just now.
   static std::optional<Standing> ask(const Member& asker, const std::string& peer_url);
-  // Whether its etcd listens there, even with no leader.
-  static bool finds_running(const std::string& peer_url);
-  // False for a seconder that has been sent nothing yet. Empty unless its etcd answers.
-  static std::optional<bool> runs_with_data(const std::string& peer_url);
+  // Whether a guard or an etcd listens there.
+  static bool finds_anybody(const std::string& peer_url);
 
  private:
   using Protocol = boost::asio::generic::stream_protocol;

@@ -17,15 +17,14 @@ namespace vproc::guard {
 namespace {
 
 constexpr Duration giving_patience = 10s;
-constexpr const char* lead_suffix = ".lead";
 
 std::string name_for(const Member& member) {
   return fmt::format("/vproc-{:016x}-{}", member.cluster, member.name);
 }
 
 // Any user could have made a file of that name.
-net::Fd open_memory(const Member& member, const char* suffix = "", int flags = O_CREAT) {
-  net::Fd memory(::shm_open((name_for(member) + suffix).c_str(), O_RDWR | flags, 0600));
+net::Fd open_memory(const Member& member) {
+  net::Fd memory(::shm_open(name_for(member).c_str(), O_RDWR | O_CREAT, 0600));
   struct stat status {};
   if (!memory || ::fstat(memory.get(), &status) != 0) return net::Fd();
   errno = EPERM;
@@ -79,17 +78,6 @@ void SavedLogEnd::give() const {
   if (was_last_written(end.file)) write(memory_, end);
 }
 
-void SavedLogEnd::set_lead(bool has_it) const {
-  ::shm_unlink((name_for(member_) + lead_suffix).c_str());
-  if (has_it) write(open_memory(member_, lead_suffix), etcd::read_log_end(member_.data));
-}
-
-bool SavedLogEnd::has_lead(const etcd::LogEnd& log) const {
-  std::array<char, 128> text{};
-  return ::pread(open_memory(member_, lead_suffix, 0).get(), text.data(), text.size() - 1, 0) > 0 &&
-         text.data() == describe(log);
-}
-
 // Unlike the lock that keeps others waiting, a record lock names its holder.
 void SavedLogEnd::sign_on() const {
   const struct flock whole { .l_type = F_WRLCK };
@@ -107,13 +95,14 @@ void SavedLogEnd::await_giving(const Member& member) {
   await_lock(memory, giving_patience);
 }
 
-void SavedLogEnd::discard(const Member& member) {
-  for (const char* suffix : {"", lead_suffix}) ::shm_unlink((name_for(member) + suffix).c_str());
-}
+void SavedLogEnd::discard(const Member& member) { ::shm_unlink(name_for(member).c_str()); }
 
 Outcome<> SavedLogEnd::vouch(const Member& member) {
   const etcd::LogEnd end = etcd::read_log_end(member.data);
   if (end.member == 0) return net::failure(fmt::format("{} has no data to vouch for", member.name));
+  if (member.is_foreign(end))
+    return net::failure(
+        fmt::format("{}'s disk is from before a restore, and cannot be vouched for", member.name));
   member.end_joining();
   const net::Fd memory = open_memory(member);
   if (!memory || ::ftruncate(memory.get(), 0) != 0 || !write(memory, end))

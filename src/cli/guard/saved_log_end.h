@@ -20,10 +20,6 @@ class SavedLogEnd {
   bool take() const;
   // Of the folder that was the member's when this was constructed, wherever that is now.
   void give() const;
-  // A lead is the memory that a lesser member has waited beside this very log. It outlasts a guard that is
-  // restarted.
-  void set_lead(bool has_it) const;
-  bool has_lead(const etcd::LogEnd& log) const;
   // Says that this process is the one that is to give it.
   void sign_on() const;
 

@@ -36,15 +36,13 @@ Outcome<bool> become_learner(const Member& member, const etcd::LogEnd& log, cons
 
 }  // namespace
 
-Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log, bool may_be_founder) {
+Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log) {
   if (!std::ranges::all_of(member.others, brings_up_to_date)) return false;
-  const auto seats = list_seats(member.others[0]);
-  if (!seats) return false;
-  const etcd::Seat* seat = find(*seats, member.peer_url);
-  const bool is_last_founder =
-      seat != nullptr && !seat->is_learner && !seat->has_run && !member.is_joining() && log.member == 0;
-  if (may_be_founder && is_last_founder) return true;
-  return become_learner(member, log, seat);
+  const std::string list = call(member.others[0], etcd::member_list_request()).value_or("");
+  const auto seats = etcd::parse_member_list(list);
+  const bool is_restored = log.is_just_restored() && log.cluster == member.restored_cluster;
+  if (!seats || (is_restored && etcd::parse_cluster(list) != log.cluster)) return false;
+  return become_learner(member, log, find(*seats, member.peer_url));
 }
 
 // A learner takes no write. And one that follows the promotion makes every log that has it record that the

@@ -8,10 +8,10 @@
 
 namespace vproc::guard {
 
-// Makes it safe to start. The data is deleted, and the member joins as a learner. Even a log under its own ID
-// may be of a history that was abandoned when all were put back, and Raft would not notice.
-// Only one that saw the cluster begin may be a founder, and take its seat as it is.
-Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log, bool may_be_founder);
+// Makes it safe to start. The data is deleted, and the member joins as a learner. Under its own ID, the
+// leader would count on all that it has ever confirmed. A member that has just been restored keeps its data
+// beside two that were not.
+Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log);
 
 // For a learner that runs. The others refuse until it has caught up.
 bool win_vote(const Member& member);

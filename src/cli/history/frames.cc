@@ -1,11 +1,14 @@
 // vp frames and vp failures
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "annals/json_text.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
-#include "cli/history/inquiry.h"
+#include "cli/history/shot.h"
 #include "cli/table.h"
+#include "client/node_requests.h"
 
 namespace vproc::cli {
 namespace {
@@ -14,8 +17,10 @@ using annals::Frame;
 
 struct Options {
   std::optional<Pid> job;
-  std::string state;
-  bool json = false;
+  std::string state, machine;
+  Layout layout;
+  bool latest = false;
+  bool is_named = false;  // So all its attempts are meant.
 };
 
 Cell number(std::optional<std::uint64_t> count) {
@@ -24,56 +29,151 @@ Cell number(std::optional<std::uint64_t> count) {
 
 Cell unless_zero(std::uint64_t count) { return count != 0 ? number(count) : Cell(); }
 
-void print(const std::vector<Frame>& frames, const Options& options) {
-  Table table(
-      {"pid", "name", "attempt", "state", "node", "machine", "queued", "started", "ended", "seconds",
-       "status", "reason", "exact", "cores", "memory", "peak_memory", "cpu_seconds", "log", "command"},
-      options.json);
+const Columns frame_columns{
+    {"job",    "pid",     "name",        "attempt",     "state",  "node",   "machine",
+     "queued", "started", "ended",       "seconds",     "status", "reason", "exact",
+     "cores",  "memory",  "peak_memory", "cpu_seconds", "log",    "command"},
+    {"pid", "name", "attempt", "state", "machine", "seconds", "status", "reason", "command"}};
+
+template <class Row, class FrameOf = std::identity>
+void print(const std::vector<Row>& rows, const Options& options, FrameOf frame_of = {}) {
+  Table table(frame_columns, options.layout);
+  const bool is_usual = options.layout.fields.empty() ||
+                        (options.layout.is_brief && options.layout.fields == frame_columns.brief);
+  if (is_usual && options.layout.is_for_terminal() && !options.job)
+    table.show_only({"job", "pid", "name", "attempt", "machine", "seconds", "peak_memory", "command"});
+  if (options.layout.fields.empty() && !options.layout.is_for_terminal() && options.job)
+    table.show_only({frame_columns.all.begin() + 1, frame_columns.all.end()});
+  absl::flat_hash_map<std::string, std::string> local_times;
   const auto time_of = [&](const std::string& text) {
-    const std::optional<WallTime> time = options.json ? std::nullopt : annals::time_in(text);
-    return time ? local_time(*time) : text;
+    if (options.layout.json || text.empty()) return text;
+    const auto [second, is_new] = local_times.try_emplace(text.substr(0, text.find('.')));
+    const std::optional<WallTime> time = is_new ? annals::time_in(text) : std::nullopt;
+    if (is_new) second->second = time ? local_time(*time) : text;
+    return second->second;
   };
-  for (const Frame& frame : frames) {
+  for (const Row& row : rows) {
+    const Frame& frame = std::invoke(frame_of, row);
     if (!options.state.empty() && frame.state != options.state) continue;
+    if (!options.machine.empty() && frame.machine != options.machine) continue;
     const auto once_begun = [&](Cell cell) { return frame.started.empty() ? Cell() : cell; };
-    table.add({number(frame.pid), unless_empty(frame.name), unless_zero(frame.attempt), frame.state,
-               number(frame.node), unless_empty(frame.machine), unless_empty(time_of(frame.queued)),
-               unless_empty(time_of(frame.started)), unless_empty(time_of(frame.ended)),
-               once_begun(Fine{frame.seconds}), number(frame.status), unless_empty(frame.reason),
-               Flag{frame.exact}, unless_zero(frame.cores),
-               frame.memory ? Cell(Bytes{*frame.memory}) : Cell(), once_begun(Bytes{frame.peak_memory}),
-               once_begun(Fine{frame.cpu_seconds}), unless_empty(frame.log), frame.command});
+    table.add({number(frame.job),
+               number(frame.pid),
+               unless_empty(frame.name),
+               unless_zero(frame.attempt),
+               frame.state,
+               number(frame.node),
+               unless_empty(frame.machine),
+               unless_empty(time_of(frame.queued)),
+               unless_empty(time_of(frame.started)),
+               unless_empty(time_of(frame.ended)),
+               once_begun(Fine{frame.seconds}),
+               number(frame.status),
+               unless_empty(frame.reason),
+               Flag{frame.exact},
+               unless_zero(frame.cores),
+               frame.memory ? Cell(Bytes{*frame.memory}) : Cell(),
+               once_begun(Bytes{frame.peak_memory}),
+               once_begun(Fine{frame.cpu_seconds}),
+               unless_empty(frame.log),
+               frame.command});
     table.annex("log_hex", annals::hex_unless_utf8(frame.log));
   }
   table.print();
 }
 
-int list_frames(const Options& options) {
-  const bool with_queued = options.state.empty() || options.state == "queued";
-  const auto found = client::Client::connect().and_then(
-      [&](const auto& cluster) { return frames_of(*cluster, job_led_by(*options.job), with_queued); });
-  if (!found) return report(found.error(), std::to_string(options.job->number));
-  print(found->frames, options);
-  const bool is_whole = options.state == "failed" && found->has_every_failure;
-  for (const Gap& gap : found->gaps) {
-    if (!is_whole || gap.kind == Gap::Kind::sequel)
-      warn(fmt::format("job {}: {}", options.job->number, gap.text));
+int list_latest(const Options& options) {
+  auto shot = client::Client::connect().and_then(
+      [&](const auto& cluster) { return read_shot_in_detail(*cluster, job_led_by(*options.job)); });
+  if (!shot) return report(shot.error(), std::to_string(options.job->number));
+  for (ShotNeed& need : shot->needs) {
+    if (need.repeat != 1) need.last.name = need.name();
+    need.last.state = need.state_name();
   }
-  return is_whole || std::ranges::none_of(found->gaps, &Gap::forbids_success) ? success : final_no;
+  print(shot->needs, options, &ShotNeed::last);
+  return shot->report_gaps();
+}
+
+int list_running(const Options& options) {
+  if (!options.state.empty() && options.state != "running")
+    return complain(usage_error, "name a job: without one, only running frames are listed");
+  const auto cluster = client::Client::connect();
+  if (!cluster) return report(cluster.error());
+  if (!options.machine.empty()) {
+    const auto nodes = (*cluster)->call(client::ListNodes{});
+    if (!nodes) return report(nodes.error());
+    if (std::ranges::count(*nodes, options.machine, &NodeRow::machine) == 0)
+      return complain(final_no, fmt::format("the farm has no machine '{}'; see 'vp nodes'", options.machine));
+  }
+  const auto recent = Recent::ask_scribe(**cluster, {});
+  if (!recent) return report(recent.error());
+  std::vector<Frame> rows;
+  for (const auto& [job, page] : recent->pages) {
+    for (const Attempt& attempt : page.attempts) {
+      if (Frame frame = Frame::of(page.job, "", attempt); frame.state == "running")
+        rows.push_back(std::move(frame));
+    }
+  }
+  std::ranges::sort(rows, {}, [](const Frame& frame) { return std::tie(frame.started, frame.pid); });
+  print(rows, options);
+  return success;
+}
+
+client::Answer<std::vector<JobId>> attempts_meant(client::Client& cluster, const Options& options) {
+  const JobId job = job_led_by(*options.job);
+  if (!options.is_named) return std::vector{job};
+  return cluster.call(client::ListAttempts{job}).map([](const std::vector<JobRecord>& attempts) {
+    std::vector<JobId> jobs;
+    std::ranges::transform(attempts, std::back_inserter(jobs), &JobRecord::id);
+    return jobs;
+  });
+}
+
+int list_frames(const Options& options) {
+  if (!options.job) return list_running(options);
+  if (options.latest) return list_latest(options);
+  const bool with_queued = options.state.empty() || options.state == "queued";
+  const auto cluster = client::Client::connect();
+  const auto jobs = cluster.and_then([&](const auto& farm) { return attempts_meant(*farm, options); });
+  if (!jobs) return report(jobs.error(), std::to_string(options.job->number));
+  std::vector<Frame> all;
+  std::vector<std::string> warnings;
+  bool is_short = false;
+  for (const JobId job : *jobs) {
+    auto found = frames_of(**cluster, job, with_queued);
+    if (!found) return report(found.error(), std::to_string(job.number));
+    if (all.empty()) all.swap(found->frames);
+    std::ranges::move(found->frames, std::back_inserter(all));
+    const bool is_whole = options.state == "failed" && found->has_every_failure;
+    for (const Gap& gap : found->gaps) {
+      if (gap.kind == Gap::Kind::sequel ? job == jobs->back() : !is_whole)
+        warnings.push_back(fmt::format("job {}: {}", job.number, gap.text));
+    }
+    is_short |= !is_whole && std::ranges::any_of(found->gaps, &Gap::forbids_success);
+  }
+  print(all, options);
+  for (const std::string& warning : warnings) warn(warning);
+  return is_short ? final_no : success;
 }
 
 std::shared_ptr<Options> add_options(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  add_id(app, "JOB", options->job, "The job's ID")->required();
-  add_json(app, options->json);
+  add_job(app, "JOB", options->job, "The job's ID, or its name for all its attempts")
+      ->each([options](const std::string& word) { options->is_named = !parse_id(word); });
+  app.add_flag("--latest", options->latest,
+               "One row for each need, over all the job's attempts, as 'vp status' counts them")
+      ->needs("JOB");
+  app.add_option("--machine", options->machine, "Only those that ran there last")->type_name("NAME");
+  add_layout(app, options->layout, frame_columns);
   return options;
 }
 
 const Command frames("frames", "List every attempt of a job's 'need' commands", [](CLI::App& app) -> Action {
   const auto options = add_options(app);
   app.add_option("--state", options->state, "Only those in this state")
-      ->check(CLI::IsMember({"queued", "running", "done", "failed"}));
+      ->check(CLI::IsMember({"queued", "running", "held", "done", "skipped", "failed"}));
   app.footer(
+      "With no JOB it lists those that are running in the whole farm, the oldest first.\n"
       "It reads the farm's history, and so also answers for a job that 'vp jobs' no longer lists.\n"
       "CORES and MEMORY are what the attempt held. PEAK_MEMORY and CPU_SECONDS are what its real programs "
       "used.\n"
@@ -84,6 +184,7 @@ const Command frames("frames", "List every attempt of a job's 'need' commands", 
 
 const Command failures("failures", "List a job's failed 'need' commands", [](CLI::App& app) -> Action {
   const auto options = add_options(app);
+  app.get_option("JOB")->required();
   options->state = "failed";
   app.footer("It is 'vp frames --state failed'. Each attempt of 'need --retry' counts by itself.");
   return [options] { return list_frames(*options); };

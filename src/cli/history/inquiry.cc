@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli/history/needs.h"
 #include "client/history_requests.h"
 #include "client/job_requests.h"
 #include "client/node_requests.h"
@@ -27,16 +28,17 @@ WallTime wall_now() {
   return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
 }
 
-bool may_be_on_the_way(const JobRecord& job) { return !job.ended || wall_now() - *job.ended < settled_after; }
+std::vector<Gap> gaps_for_damage(std::size_t damaged, const Volume& volume) {
+  if (damaged == 0) return {};
+  return {{fmt::format("{} of the lines in {} are damaged, or lack the farm's seal", damaged,
+                       volume.folder().native())}};
+}
 
 Answer<std::vector<Attempt>> list_queued(client::Client& cluster, JobId job) {
   std::map<Pid, Attempt> queued;  // The rows may come twice, if our node is lost.
   const auto take = [&](const std::vector<ProcessRow>& rows) {
     for (const ProcessRow& row : rows) {
-      if (!row.need) continue;
-      constexpr std::string_view prefix = "need ";
-      queued[row.pid] = {row.pid.number, *row.need,
-                         row.command.substr(row.command.starts_with(prefix) ? prefix.size() : 0)};
+      if (row.need) queued[row.pid] = attempt_awaited_by(row);
     }
   };
   return cluster.call(client::ListProcesses{Scope::of(job)}, take).map([&](const auto&) {
@@ -50,6 +52,7 @@ Answer<std::vector<Attempt>> list_queued(client::Client& cluster, JobId job) {
 // Some have begun since they were listed.
 void add_queued(JobsFrames& found, const JobRecord& job, const std::vector<Attempt>& queued) {
   if (queued.empty()) return;
+  found.frames.reserve(found.frames.size() + queued.size());
   absl::flat_hash_set<Frame::Key> begun;
   for (const Frame& frame : found.frames) begun.insert(frame.key());
   for (const Attempt& attempt : queued) {
@@ -84,13 +87,13 @@ void add_failures_on_record(client::Client& cluster, JobsFrames& found, const Jo
 Answer<JobsFrames> list_begun(client::Client& cluster, std::uint32_t job, const JobRecord* record) try {
   const Answer<Recent> recent = Recent::ask(cluster, job);
   if (!recent) return tl::unexpected(recent.error());
-  const std::map<WallTime, Volume> volumes = recent->volumes_of(job);
-  if (volumes.empty() && record == nullptr) return client::failure(Error::no_such_process, "no such job");
-  const bool is_found =
-      !volumes.empty() && (record == nullptr || is_volume_of(volumes.rbegin()->second, *record));
-  Volume volume = is_found ? volumes.rbegin()->second : Volume{recent->book, job};
+  if (record == nullptr && recent->volumes_of(job).empty())
+    return client::failure(Error::no_such_process, "no such job");
+  Volume volume = recent->volume_of(job, record);
   JobsFrames found;
-  found.gaps = recent->read(volume, record, [&](Frame frame) { found.frames.push_back(std::move(frame)); });
+  if (record != nullptr)
+    found.frames.reserve(std::min<std::uint64_t>(history::Reckoning::of(*record).attempts, most_frames));
+  found.gaps = recent->read(volume, record, [&](Frame&& frame) { found.frames.push_back(std::move(frame)); });
   found.gaps.insert(found.gaps.end(), recent->troubles.begin(), recent->troubles.end());
   return found;
 } catch (const std::runtime_error& error) {
@@ -129,10 +132,13 @@ Answer<JobsFrames> list_all(client::Client& cluster, JobId job, bool with_queued
 
 }  // namespace
 
-Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job, WallTime since) {
+bool may_be_on_the_way(const JobRecord& job) { return !job.ended || wall_now() - *job.ended < settled_after; }
+
+Answer<Recent> Recent::ask_scribe(client::Client& cluster, history::Inquiry inquiry) {
   Recent recent;
   for (std::optional<history::Inquiry::Place> from = history::Inquiry::Place(); from;) {
-    Answer<history::Unwritten> part = cluster.call(client::ListUnwritten{{job, *from}});
+    inquiry.from = *from;
+    Answer<history::Unwritten> part = cluster.call(client::ListUnwritten{inquiry});
     if (!part) return tl::unexpected(part.error());
     for (history::Page& page : part->pages) {
       history::Page& whole = recent.pages[{page.job.id.number, page.job.began}];
@@ -144,13 +150,20 @@ Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job, WallTime 
     recent.book = part->book;
     from = part->next;
   }
+  return recent;
+}
+
+Answer<Recent> Recent::ask(client::Client& cluster, std::uint32_t job, WallTime since) {
+  Answer<Recent> answer = ask_scribe(cluster, {job});
+  if (!answer) return answer;
+  Recent& recent = *answer;
   if (recent.book.folder.empty())
     return client::failure(Error::refused,
                            "this farm keeps no history: its operator must set `scratch` or `history`");
   // A folder with no job in it may be only this machine's mount point.
   if (annals::is_there_and_trusted(recent.book.folder, recent.book.writer) &&
       !Volume::jobs_in(recent.book).empty())
-    return recent;
+    return answer;
   recent.copy = std::make_unique<LocalCopy>();
   Answer<void> fetched = recent.copy->fetch(cluster, job, since);
   for (const auto& [key, page] : recent.pages) {  // An open job is read whole, however old its files are.
@@ -168,25 +181,40 @@ std::map<WallTime, Volume> Recent::volumes_of(std::uint32_t job) const {
   return volumes;
 }
 
-std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
-                              const std::function<void(Frame)>& visit) const {
+Volume Recent::volume_of(std::uint32_t job, const JobRecord* record) const {
+  const std::map<WallTime, Volume> volumes = volumes_of(job);
+  const bool is_found =
+      !volumes.empty() && (record == nullptr || is_volume_of(volumes.rbegin()->second, *record));
+  return is_found ? volumes.rbegin()->second : Volume{book, job};
+}
+
+std::vector<Frame> Recent::unwritten_in(const Volume& volume) const {
   std::vector<Frame> unwritten;
   const auto page = pages.find({volume.job, volume.began});
-  if (page != pages.end()) {
-    for (const Attempt& attempt : page->second.attempts)
+  if (page == pages.end()) return unwritten;
+  for (const Attempt& attempt : page->second.attempts) {
+    if (Volume::part_for(attempt) == volume.part)
       unwritten.push_back(Frame::of(page->second.job, "", attempt));
   }
+  return unwritten;
+}
+
+std::vector<Gap> Recent::read_needs(const Volume& volume, const std::function<void(Frame&&)>& visit) const {
+  Volume needs = volume.of_needs();
+  return gaps_for_damage(needs.read(unwritten_in(needs), visit), needs);
+}
+
+std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
+                              const std::function<void(Frame&&)>& visit) const {
+  const auto page = pages.find({volume.job, volume.began});
   std::uint64_t count = 0, unended = 0;
-  const std::size_t damaged = volume.read(std::move(unwritten), [&](Frame frame) {
+  const std::size_t damaged = volume.read(unwritten_in(volume), [&](Frame&& frame) {
     ++count;
     if (!frame.status) ++unended;
     visit(std::move(frame));
   });
 
-  std::vector<Gap> gaps;
-  if (damaged != 0)
-    gaps.push_back({fmt::format("{} of the lines in {} are damaged, or lack the farm's seal", damaged,
-                                volume.folder().native())});
+  std::vector<Gap> gaps = gaps_for_damage(damaged, volume);
   const std::optional<history::Reckoning> written = volume.reckoning();
   const history::Reckoning reckoning =
       record != nullptr ? history::Reckoning::of(*record) : written.value_or(history::Reckoning());
@@ -196,7 +224,8 @@ std::vector<Gap> Recent::read(Volume& volume, const JobRecord* record,
   if (has_ended && unended != 0)
     gaps.push_back(
         {fmt::format("the ends of {} of its attempts have not reached the history", unended), late});
-  if (has_ended && record->lacks_last_reports() && !reckoning.lost_witnesses)
+  if (has_ended && record->lacks_last_reports() && !reckoning.lost_witnesses &&
+      !record->progress->was_stopped_in_order())
     gaps.push_back({"the list may be short, since a node's last report has not been recorded", late});
   const bool is_counted = has_ended && record->has_exact_counts();
   if (count < reckoning.attempts) {

@@ -33,20 +33,31 @@ class Recent {
   using JobKey = std::pair<std::uint32_t, WallTime>;
 
   static client::Answer<Recent> ask(client::Client& cluster, std::uint32_t job, WallTime since = {});
+  // Only `pages` and `troubles` can then be used.
+  static client::Answer<Recent> ask_scribe(client::Client& cluster, history::Inquiry inquiry);
 
   // Of each job that has had this number, whether or not it has files yet. Throws as annals::Volume does.
   std::map<WallTime, annals::Volume> volumes_of(std::uint32_t job) const;
   // Shows `visit` each of a volume's attempts that has begun, and says what may be missing. `record` is that
   // job's, or null. Throws likewise.
   std::vector<Gap> read(annals::Volume& volume, const JobRecord* record,
-                        const std::function<void(annals::Frame)>& visit) const;
+                        const std::function<void(annals::Frame&&)>& visit) const;
+  // The same for its needs that have made no attempt, but for those that are still on the roll.
+  std::vector<Gap> read_needs(const annals::Volume& volume,
+                              const std::function<void(annals::Frame&&)>& visit) const;
+  // The job's, or an empty one. With no record, that of the latest job to have had the number.
+  annals::Volume volume_of(std::uint32_t job, const JobRecord* record) const;
 
   history::Shelfmark book;
   std::unique_ptr<LocalCopy> copy;  // Of the files, if this machine lacks them. `book` then names it.
   std::vector<Gap> troubles;
   std::map<JobKey, history::Page> pages;
+
+ private:
+  std::vector<annals::Frame> unwritten_in(const annals::Volume& volume) const;
 };
 
+bool may_be_on_the_way(const JobRecord& job);  // News of its attempts.
 bool is_same_start(WallTime began, WallTime on_record);
 bool is_volume_of(const annals::Volume& volume, const JobRecord& record);
 

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "base/numbers.h"
+#include "base/spans.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/history/inquiry.h"
@@ -56,11 +57,7 @@ std::optional<WallTime> parse_time(const std::string& text) {
   const auto seconds = parse_number<std::uint32_t>(std::string_view(text).substr(is_marked ? 1 : 0));
   if (seconds && (is_marked || *seconds == 0 || text.size() == 10)) return *seconds * 1s;
   const auto now = std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
-  const auto count = parse_number<std::uint32_t>(std::string_view(text).substr(0, text.size() - 1));
-  for (const auto& [letter, unit] :
-       {std::pair('s', 1s), {'m', 1min}, {'h', 1h}, {'d', 24h}, {'w', 7 * 24h}}) {
-    if (count && text.ends_with(letter)) return std::max<WallTime>(now - *count * unit, {});
-  }
+  if (const auto span = parse_span(text)) return std::max<WallTime>(now - *span, {});
   return parse_date(text);
 }
 
@@ -210,6 +207,7 @@ void print_jobs(const std::vector<JobsUse>& uses, bool json) {
     table.add({use.job, unless_empty(use.name), user_name(use.uid), unless_empty(use.account),
                use.sum.attempts, use.sum.failed, hours_in(use.sum.held), hours_in(use.sum.used)});
   }
+  table.fit_terminal();
   table.print();
 }
 
@@ -222,6 +220,7 @@ void print_sums(const std::vector<JobsUse>& uses, const Options& options) {
   Table table({options.by, "attempts", "failed", "core_hours_held", "core_hours_used"}, options.json);
   for (const auto& [name, sum] : sums)
     table.add({unless_empty(name), sum.attempts, sum.failed, hours_in(sum.held), hours_in(sum.used)});
+  table.fit_terminal();
   table.print();
 }
 

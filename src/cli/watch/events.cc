@@ -1,6 +1,7 @@
 // vp events.
 #include <fmt/core.h>
 
+#include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/watch/event_text.h"
 #include "client/client.h"
@@ -11,7 +12,7 @@ namespace {
 
 struct Options {
   bool json = false, no_moves = false;
-  std::uint32_t job = 0;
+  std::optional<Pid> job;
 };
 
 void print(const Options& options, const client::WatchEvents::Item& item) {
@@ -19,7 +20,7 @@ void print(const Options& options, const client::WatchEvents::Item& item) {
     warn(fmt::format("{} events were dropped, because they were not read in time", item.dropped));
   const observe::Event& event = item.event;
   if (options.no_moves && event.kind == observe::Event::Kind::moved) return;
-  if (options.job != 0 && event.job != 0 && event.job != options.job) return;
+  if (options.job && event.job != 0 && event.job != options.job->number) return;
   const auto json = json_of(event);
   fmt::print("{}\n",
              options.json ? json.dump() : json["time"].get<std::string>() + "  " + sentence_for(event));
@@ -38,7 +39,7 @@ const Command events("events", "Follow node changes, moves and deaths as they ha
                      [](CLI::App& app) -> Action {
                        auto options = std::make_shared<Options>();
                        app.add_flag("--json", options->json, "Print one JSON object a line");
-                       app.add_option("--job", options->job, "Leave out the processes of other jobs");
+                       add_job(app, "--job", options->job, "Leave out the processes of other jobs");
                        app.add_flag("--no-moves", options->no_moves, "Leave out moves");
                        return [options] { return watch(*options); };
                      });

@@ -43,7 +43,7 @@ struct Look {
   Farm farm;
   std::vector<client::JobRow> jobs;
   std::optional<client::Failure> failure;
-  int awaited = 5;
+  int awaited = 6;
 
   void finish() {
     if (failure) return done(tl::unexpected(*failure));
@@ -120,6 +120,7 @@ void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm
   client.start(client::ListNodes{}, into(look, look->farm.nodes));
   client::list_jobs(client, std::nullopt, into(look, look->jobs));
   client.start(client::AdjustShare{}, into(look, look->farm.accounts));
+  client.start(client::AdjustCount{}, into(look, look->farm.counts));
   client.start(client::TakeCensus{}, into(look, look->farm.census));
   client.start(client::ListRoom{}, [look, take = into(look, look->farm.occupancy)](const auto& occupancy) {
     look->farm.knows_use = occupancy.has_value();

@@ -27,6 +27,7 @@ struct Farm {
   std::vector<Job> jobs;  // The running ones, largest first; then the ended ones, latest first.
   observe::Census census;
   client::AdjustShare::Reply accounts;
+  client::AdjustCount::Reply counts;
   room::Occupancy occupancy;  // Empty if it is not known just now.
   bool knows_use = true;      // Whether that is known, and each job's `activity`.
 

@@ -2,10 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/asio/io_context.hpp>
-
-#include "files/start_apart.h"
-#include "net/system.h"
 
 namespace vproc::cli {
 namespace {
@@ -14,8 +10,6 @@ using annals::Frame;
 using Json = nlohmann::ordered_json;
 
 constexpr std::size_t most_shown = 200;
-constexpr Duration poll_period = 20ms, longest_rest = 10s;
-constexpr int rest_to_work = 4;  // So an open page keeps a fifth of a core busy at most, for each job.
 
 bool is_found(const Frame& frame, const std::string& text) {
   const auto has_it = [&](std::string_view field) { return boost::icontains(field, text); };
@@ -30,47 +24,14 @@ double weight_of(const Frame& frame, std::string_view column) {
 
 }  // namespace
 
-void FramePages::with_frames_of(JobId job, OnFrames then) {
-  std::erase_if(kept_, [](const auto& entry) {
-    return entry.second.waiting.empty() && entry.second.fresh_until <= net::now();
-  });
-  const auto [entry, is_new] = kept_.try_emplace(job);
-  if (!is_new && entry->second.waiting.empty()) return then(entry->second.frames);
-  entry->second.waiting.push_back(std::move(then));
-  if (!is_new) return;
-  const client::ClientOptions options{.heeds_vp_node = false, .passport = client_.passport()};
-  entry->second.asked = net::now();
-  entry->second.coming = files::start_apart([job, options] {
-    return client::Client::connect(options).and_then(
-        [&](const auto& cluster) { return frames_of(*cluster, job, /*with_queued=*/true); });
-  });
-  collect();
-}
-
-// The loop is for one thread, so no other can wake it.
-void FramePages::collect() {
-  for (auto& [job, kept] : kept_) {
-    if (!kept.coming.valid()) continue;
-    if (kept.coming.wait_for(0s) == std::future_status::timeout) {
-      timer_.expires_after(poll_period);
-      timer_.async_wait([this](boost::system::error_code cancelled) {
-        if (!cancelled) collect();
-      });
-      continue;
-    }
-    kept.frames = kept.coming.get();
-    kept.fresh_until = net::now() + std::min(rest_to_work * (net::now() - kept.asked), longest_rest);
-    for (const OnFrames& then : std::exchange(kept.waiting, {})) then(kept.frames);
-  }
-}
-
-Json FramePages::render(const JobsFrames& all, const View& view) {
+Json page_of_frames(const JobsFrames& all, const FrameView& view) {
+  const std::string evicted = Status::evicted().reason();
   std::map<std::string, std::size_t> counts;
   std::vector<const Frame*> chosen;
   for (const Frame& frame : all.frames) {
-    ++counts[frame.state];
-    if ((view.state.empty() || view.state == frame.state) && is_found(frame, view.find))
-      chosen.push_back(&frame);
+    const std::string state = frame.reason == evicted ? evicted : frame.state;
+    ++counts[state];
+    if ((view.state.empty() || view.state == state) && is_found(frame, view.find)) chosen.push_back(&frame);
   }
   if (!view.sort.empty())
     std::ranges::stable_sort(chosen, std::greater(),

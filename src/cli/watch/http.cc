@@ -60,6 +60,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     response_.result(response.status);
     response_.set(field::content_type, response.content_type);
     response_.set(field::cache_control, "no-store");
+    response_.set("X-Content-Type-Options", "nosniff");
     response_.set(field::x_frame_options, "DENY");
     response_.set("Referrer-Policy", "no-referrer");
     response_.keep_alive(false);

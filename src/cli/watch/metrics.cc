@@ -25,6 +25,15 @@ constexpr std::pair<std::string_view, std::string_view> node_measures[] = {
     {"clients", "Clients connected to the node."},
 };
 
+std::string escaped(std::string_view label) {
+  std::string text;
+  for (const char letter : printable(label)) {
+    if (letter == '"' || letter == '\\') text += '\\';
+    text += letter;
+  }
+  return text;
+}
+
 class Exposition {
  public:
   void family(std::string_view name, std::string_view help) {
@@ -35,6 +44,10 @@ class Exposition {
   void sample(auto value) { text += fmt::format("{} {}\n", name_, value); }
   void sample(std::string_view label, auto key, auto value) {
     text += fmt::format("{}{{{}=\"{}\"}} {}\n", name_, label, key, value);
+  }
+  void sample(const NodeRow& row, auto value) {
+    text += fmt::format("{}{{node=\"{}\",machine=\"{}\"}} {}\n", name_, number_of(row.node),
+                        escaped(row.machine), value);
   }
 
   std::string text;
@@ -52,7 +65,7 @@ void expose_nodes(const Farm& farm, Exposition& out) {
   out.sample(farm.census.gaps.size());
   const auto each_node = [&](std::string_view name, std::string_view help, auto value) {
     out.family(name, help);
-    for (const NodeRow& row : farm.nodes) out.sample("node", number_of(row.node), value(row));
+    for (const NodeRow& row : farm.nodes) out.sample(row, value(row));
   };
   each_node("node_up", "1 if the node is up or draining.", [](const NodeRow& row) {
     return int{row.state == NodeState::up || row.state == NodeState::draining};
@@ -75,20 +88,13 @@ void expose_nodes(const Farm& farm, Exposition& out) {
   }
   for (const auto& [name, help] : node_measures) {
     out.family(fmt::format("node_{}", name), help);
-    for (const auto& [node, measures] : farm.census.nodes) {
-      const auto found = measures.find(std::string(name));
-      if (found != measures.end()) out.sample("node", number_of(node), found->second);
+    for (const NodeRow& row : farm.nodes) {
+      const auto measures = farm.census.nodes.find(row.node);
+      if (measures == farm.census.nodes.end()) continue;
+      const auto found = measures->second.find(std::string(name));
+      if (found != measures->second.end()) out.sample(row, found->second);
     }
   }
-}
-
-std::string escaped(std::string_view label) {
-  std::string text;
-  for (const char letter : printable(label)) {
-    if (letter == '"' || letter == '\\') text += '\\';
-    text += letter;
-  }
-  return text;
 }
 
 // Finished jobs expire, so none of these is a counter.
@@ -166,6 +172,19 @@ void expose_devices(const Farm& farm, Exposition& out) {
   for (const auto& [kind, count] : all) out.sample("kind", escaped(kind), held[kind]);
 }
 
+void expose_demand(const Farm& farm, Exposition& out) {
+  out.family("count", "How many the farm has of each counted thing, such as a licence.");
+  for (const auto& [name, total] : farm.counts.totals) out.sample("name", name, total);
+  if (!farm.knows_use) return;
+  out.family("count_held", "How many of each counted thing needs hold.");
+  for (const auto& [name, total] : farm.counts.totals)
+    out.sample("name", name, room::count_in(farm.occupancy.counts, name));
+  auto queued = farm.occupancy.cores_queued;
+  queued.try_emplace({});
+  out.family("cores_queued", "Cores that needs wait for, by the tags that they ask for.");
+  for (const auto& [tags, cores] : queued) out.sample("tags", fmt::to_string(fmt::join(tags, ",")), cores);
+}
+
 std::string expose(const Farm& farm) {
   Exposition out;
   expose_nodes(farm, out);
@@ -175,6 +194,7 @@ std::string expose(const Farm& farm) {
   expose_usage(farm, out);
   expose_steering(farm, out);
   expose_devices(farm, out);
+  expose_demand(farm, out);
   return std::move(out.text);
 }
 

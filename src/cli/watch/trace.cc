@@ -6,6 +6,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "cli/arguments.h"
 #include "cli/command.h"
 #include "client/client.h"
 #include "client/farm_requests.h"
@@ -21,7 +22,7 @@ constexpr int clock_readings = 5;
 constexpr const char* usual_output = "vp-trace.json";
 
 struct Options {
-  std::uint32_t job = 0;
+  std::optional<Pid> job;
   double seconds = 2;
   std::string output;
 };
@@ -146,9 +147,10 @@ int trace(const Options& options) {
   const auto last = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.seconds));
   std::map<NodeId, Recording> recordings;
   const auto gaps =
-      (*client)->call(client::ReadRecorders{{.job = options.job, .last = last}}, [&](Recording recording) {
-        if (!recording.events.empty()) recordings[recording.node] = std::move(recording);
-      });
+      (*client)->call(client::ReadRecorders{{.job = options.job.value_or(Pid()).number, .last = last}},
+                      [&](Recording recording) {
+                        if (!recording.events.empty()) recordings[recording.node] = std::move(recording);
+                      });
   if (!gaps) return report(gaps.error());
 
   const std::string name = options.output.empty() ? usual_output : options.output;
@@ -172,16 +174,17 @@ int trace(const Options& options) {
   return success;
 }
 
-const Command command(
-    "trace", "Save what the nodes have just been doing, for Perfetto", [](CLI::App& app) -> Action {
-      auto options = std::make_shared<Options>();
-      app.add_option("JOB", options->job,
-                     "Only the coordinators, and the nodes that sent something for this job");
-      app.add_option("--last", options->seconds, "Seconds to look back, as far as the recorders reach (2)")
-          ->check(CLI::Range(0.001, 86400.0));
-      app.add_option("-o,--output", options->output, "The file to write (vp-trace.json)");
-      return [options] { return trace(*options); };
-    });
+const Command command("trace", "Save what the nodes have just been doing, for Perfetto",
+                      [](CLI::App& app) -> Action {
+                        auto options = std::make_shared<Options>();
+                        add_job(app, "JOB", options->job,
+                                "Only the coordinators, and the nodes that sent something for this job");
+                        app.add_option("--last", options->seconds,
+                                       "Seconds to look back, as far as the recorders reach (2)")
+                            ->check(CLI::Range(0.001, 86400.0));
+                        app.add_option("-o,--output", options->output, "The file to write (vp-trace.json)");
+                        return [options] { return trace(*options); };
+                      });
 
 }  // namespace
 }  // namespace vproc::cli

@@ -11,11 +11,14 @@
 #include "cli/command.h"
 #include "cli/output_file.h"
 #include "cli/process_tree.h"
+#include "cli/requeue.h"
 #include "cli/table.h"
 #include "cli/watch/event_text.h"
 #include "cli/watch/farm.h"
 #include "cli/watch/frame_pages.h"
 #include "cli/watch/http.h"
+#include "cli/watch/readings.h"
+#include "cli/watch/shot_grid.h"
 #include "client/drain_node.h"
 #include "client/signals.h"
 #include "client/steer_job.h"
@@ -29,7 +32,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 constexpr std::size_t events_kept = 60;
-constexpr std::size_t log_shown = 16 << 10;
+constexpr std::size_t log_shown = 16 << 10, largest_picture = 64 << 20;
 constexpr Duration log_patience = 1s;
 
 http::Response as_json(const Json& json) {
@@ -104,42 +107,45 @@ Json json_of(const std::map<std::uint32_t, Group>& groups) {
   return rows;
 }
 
-// Reads the ends of logs. One that is slow to come is given to the page's next question.
+// Reads the ends of files. One that is slow to come is given to the page's next question.
 class Tails {
  public:
-  std::string of(const std::string& path, Uid writer) {
+  explicit Tails(std::size_t bytes) : bytes_(bytes) {}
+
+  net::Outcome<std::string> read(const std::string& path, Uid writer) {
     auto& reading = under_way_[{path, writer}];
     if (!reading.valid()) {
-      reading = files::start_apart([path, writer] { return OutputFile(path, writer).tail(log_shown); });
+      reading =
+          files::start_apart([path, writer, bytes = bytes_] { return OutputFile(path, writer).tail(bytes); });
       std::ignore = reading.wait_for(log_patience);
     }
-    if (reading.wait_for(0s) != std::future_status::ready) return "waiting for the server of " + path;
-    const auto log = under_way_.extract({path, writer}).mapped().get();
-    return log ? *log : log.error();
+    if (reading.wait_for(0s) != std::future_status::ready)
+      return net::failure("waiting for the server of " + path);
+    return under_way_.extract({path, writer}).mapped().get();
   }
 
  private:
+  std::size_t bytes_;
   std::map<std::pair<std::string, Uid>, std::future<net::Outcome<std::string>>> under_way_;
 };
 
+std::string text_or_error(const net::Outcome<std::string>& text) { return text ? *text : text.error(); }
+
 Json details_of(const JobRecord& job, Tails& tails) {
-  Json details{{"notices", job.notices.describe()}, {"output", job.output}};
+  Json details{{"notices", describe(job.notices)}, {"output", job.output}};
   if (job.output.empty()) return details;
   const auto objection = objection_to_reading(job.output, job.output_host);
-  details["log"] = objection ? *objection : tails.of(job.output, job.uid);
+  details["log"] = objection ? *objection : text_or_error(tails.read(job.output, job.uid));
   return details;
-}
-
-std::string log_of(const annals::Frame& frame, const client::FindJobsFile::Reply& file, Tails& tails) {
-  const bool ran_here = frame.node && net::Directory::for_client().find(NodeId(*frame.node));
-  if (file.path.empty() || (file.is_machines_own && !ran_here))
-    return printable(fmt::format("{} is {}'s own, and cannot be read from here", frame.log, frame.machine));
-  return tails.of(file.path, Uid(frame.uid));
 }
 
 class Dashboard {
  public:
-  explicit Dashboard(client::Client& client) : client_(client), frames_(client) {
+  explicit Dashboard(client::Client& client)
+      : client_(client),
+        frames_(client, [](client::Client& cluster,
+                           JobId job) { return frames_of(cluster, job, /*with_queued=*/true); }),
+        shots_(client, read_shot) {
     std::random_device entropy;
     token_ = fmt::format("{:08x}{:08x}{:08x}{:08x}", entropy(), entropy(), entropy(), entropy());
   }
@@ -158,6 +164,11 @@ class Dashboard {
     if (route == "GET /job") return show_job(JobId{number_in(request, "job")}, respond);
     if (route == "GET /frames") return show_frames(request, respond);
     if (route == "GET /log") return show_log(request, respond);
+    if (route == "GET /shot") return show_shot(request, respond);
+    if (route == "GET /need") return show_need(request, respond);
+    if (route == "GET /picture") return show_picture(request, respond);
+    if (route == "POST /need/requeue") return order(request, requeue_named, respond);
+    if (route == "POST /need/skip") return order(request, skip_named, respond);
     if (route == "POST /steer") return steer(request, respond);
     if (route == "POST /requeue") return requeue(Pid{number_in(request, "pid")}, respond);
     if (route == "POST /signal") return signal(request, respond);
@@ -232,6 +243,7 @@ class Dashboard {
                       {"processes", job.share.processes},
                       {"nodes", job.share.nodes},
                       {"queued", job.activity.queued},
+                      {"needs", job.total.enrolled},
                       {"begun", job.total.begun},
                       {"done", job.total.done},
                       {"failures", job.total.failed},
@@ -258,10 +270,10 @@ class Dashboard {
   }
 
   void show_frames(const http::Request& request, const http::Respond& respond) {
-    const FramePages::View view{word_in(request, "state"), word_in(request, "find"), word_in(request, "sort"),
-                                number_in(request, "from"), number_in(request, "count")};
-    frames_.with_frames_of(JobId{number_in(request, "job")}, [=](const client::Answer<JobsFrames>& answer) {
-      respond(response_to(answer, [&](const JobsFrames& all) { return FramePages::render(all, view); }));
+    const FrameView view{word_in(request, "state"), word_in(request, "find"), word_in(request, "sort"),
+                         number_in(request, "from"), number_in(request, "count")};
+    frames_.with(JobId{number_in(request, "job")}, [=](const client::Answer<JobsFrames>& answer) {
+      respond(response_to(answer, [&](const JobsFrames& all) { return page_of_frames(all, view); }));
     });
   }
 
@@ -272,13 +284,94 @@ class Dashboard {
       const auto last = std::ranges::find(all->frames | std::views::reverse, pid, &annals::Frame::pid);
       if (last == all->frames.rend() || last->log.empty())
         return respond(as_json({{"log", "It has no log."}}));
-      client_.start(client::FindJobsFile{last->log}, [this, respond, frame = *last](const auto& answer) {
-        respond(response_to(answer, [&](const auto& file) {
-          return Json{{"log", log_of(frame, file, tails_)}};
-        }));
+      read_file_of(*last, last->log, tails_, [respond](const net::Outcome<std::string>& log) {
+        respond(as_json({{"log", text_or_error(log)}}));
       });
     };
-    frames_.with_frames_of(JobId{number_in(request, "job")}, find);
+    frames_.with(JobId{number_in(request, "job")}, find);
+  }
+
+  // With our own rights, and only a file that the job's user can have written.
+  void read_file_of(const annals::Frame& frame, const std::string& path, Tails& tails,
+                    const std::function<void(const net::Outcome<std::string>&)>& then) {
+    client_.start(
+        client::FindJobsFile{path}, [=, &tails](const client::Answer<client::FindJobsFile::Reply>& file) {
+          if (!file) return then(net::failure(file.error().message));
+          const bool ran_here = frame.node && net::Directory::for_client().find(NodeId(*frame.node));
+          if (!file->path.empty() && (ran_here || !file->is_machines_own))
+            return then(tails.read(file->path, Uid(frame.uid)));
+          then(net::failure(
+              printable(fmt::format("{} is {}'s own, and cannot be read from here", path, frame.machine))));
+        });
+  }
+
+  void show_shot(const http::Request& request, const http::Respond& respond) {
+    shots_.with(JobId{number_in(request, "job")},
+                [respond](const client::Answer<Shot>& shot) { respond(response_to(shot, grid_of)); });
+  }
+
+  // The page names a need, and never a path.
+  void with_need(const http::Request& request, const http::Respond& respond,
+                 const std::function<void(const ShotNeed&)>& then) {
+    shots_.with(JobId{number_in(request, "job")},
+                [=, key = word_in(request, "key")](const client::Answer<Shot>& shot) {
+                  if (!shot) return respond(response_to(shot.error()));
+                  const ShotNeed* need = find_in_grid(*shot, key);
+                  if (need == nullptr) return respond({404, "The job has no such frame"});
+                  then(*need);
+                });
+  }
+
+  void show_need(const http::Request& request, const http::Respond& respond) {
+    with_need(request, respond, [this, respond](const ShotNeed& need) {
+      const Json facts = describe_for_grid(need);
+      if (need.last.log.empty()) return respond(as_json(facts));
+      read_file_of(need.last, need.last.log, tails_, [respond, facts](const net::Outcome<std::string>& log) {
+        Json with_log = facts;
+        with_log["log"] = text_or_error(log);
+        respond(as_json(with_log));
+      });
+    });
+  }
+
+  void show_picture(const http::Request& request, const http::Respond& respond) {
+    with_need(request, respond, [this, respond](const ShotNeed& need) {
+      const std::string type(picture_type_of(need.last.output));
+      if (type.empty()) return respond({404, "Its first -o is no picture that a browser can show"});
+      read_file_of(need.last, need.last.output, pictures_,
+                   [respond, type](const net::Outcome<std::string>& bytes) {
+                     if (!bytes) return respond({409, bytes.error()});
+                     if (bytes->size() > largest_picture)
+                       return respond({409, "The picture has over 64 MiB"});
+                     respond({200, *bytes, type});
+                   });
+    });
+  }
+
+  // The order blocks, so it has a thread. A step may have a layer's name, which would mean all its frames
+  // too.
+  void order(const http::Request& request, decltype(&skip_named) give, const http::Respond& respond) {
+    const JobId job{number_in(request, "job")};
+    const std::vector<std::string> names{word_in(request, "name")};
+    const auto give_to_one = [=](const std::unique_ptr<client::Client>& cluster) -> client::Answer<void> {
+      const auto meant = read_shot(*cluster, job).and_then([&](const Shot& shot) {
+        return shot.select(names).map([](const auto& needs) { return needs.size(); });
+      });
+      if (!meant) return tl::unexpected(meant.error());
+      if (*meant != 1) return client::failure(Error::refused, "that name means several needs: use vp itself");
+      return give(*cluster, job, names);
+    };
+    const client::ClientOptions options{.heeds_vp_node = false, .passport = client_.passport()};
+    await_order(
+        files::start_apart([=] { return client::Client::connect(options).and_then(give_to_one); }).share(),
+        respond);
+  }
+
+  void await_order(const std::shared_future<client::Answer<void>>& outcome, const http::Respond& respond) {
+    if (outcome.wait_for(0s) == std::future_status::ready)
+      return respond(outcome.get() ? as_json(Json::object()) : response_to(outcome.get().error()));
+    const auto timer = std::make_shared<boost::asio::steady_timer>(client_.loop(), 50ms);
+    timer->async_wait([this, timer, outcome, respond](const auto&) { await_order(outcome, respond); });
   }
 
   void show_groups(JobId job, const http::Respond& respond) {
@@ -336,8 +429,9 @@ class Dashboard {
   }
 
   client::Client& client_;
-  FramePages frames_;
-  Tails tails_;
+  Readings<JobsFrames> frames_;
+  Readings<Shot> shots_;
+  Tails tails_{log_shown}, pictures_{largest_picture + 1};
   std::string token_;
   std::deque<Json> moves_, changes_;  // The latest first.
   bool following_ = false;

@@ -53,7 +53,7 @@ void Absences::tell(JobId job) {
   const Instant now = context_.timers.now();
   const News news{job, {client, now - lost, seen ? std::optional(now - *seen) : std::nullopt}};
   for (const NodeId node : context_.coordinators()) {
-    if (node != context_.roster.here()) context_.post.send(node, news);
+    if (node != context_.roster.here()) context_.post.send(node, news, Urgency::prompt, Bearing::none());
   }
 }
 

@@ -58,8 +58,14 @@ void Allowances::review() {
   if (!context_.is_first()) return;
 
   std::map<Uid, Excess> users;
+  std::size_t in_all = 0, holders = 0;
   for (const auto& [user, bytes] : record_table_.current_weights()) {
-    if (bytes > options.user_bytes_kept) users[user] = Excess::kept;
+    in_all += bytes;
+    holders += bytes != 0 ? 1 : 0;
+  }
+  const std::size_t share = in_all > options.farm_bytes_kept ? options.farm_bytes_kept / holders : SIZE_MAX;
+  for (const auto& [user, bytes] : record_table_.current_weights()) {
+    if (bytes > std::min(share, options.user_bytes_kept)) users[user] = Excess::kept;
   }
   for (const auto& [user, bytes] : written_) {
     if (bytes > options.user_bytes_at_once) users[user] = Excess::written;
@@ -70,7 +76,9 @@ void Allowances::review() {
 
 void Allowances::tell(ViewNumber joined_after) {
   for (const Member& member : context_.roster.view().members) {
-    if (member.since > joined_after) context_.post.send(member.node, UsersInExcess{context_.term(), told_});
+    if (member.since > joined_after)
+      context_.post.send(member.node, UsersInExcess{context_.term(), told_}, Urgency::prompt,
+                         Bearing::none());
   }
 }
 

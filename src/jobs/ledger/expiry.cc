@@ -50,6 +50,14 @@ std::optional<JobId> Expiry::first_beyond(const Shelves& shelves, std::size_t mo
   return std::ranges::max_element(shelves, keeps_less, old_of)->second.old.begin()->second;
 }
 
+std::optional<JobId> Expiry::first_too_heavy(const Shelves& shelves) const {
+  std::size_t weight = 0;
+  for (const auto& [user, shelf] : shelves) weight += shelf.weight;
+  if (weight <= options_.farm_bytes_kept) return std::nullopt;
+  const auto weight_of = [](const auto& entry) { return entry.second.weight; };
+  return std::ranges::max_element(shelves, {}, weight_of)->second.all.begin()->second;
+}
+
 std::vector<JobId> Expiry::take_due(Instant now) {
   while (!young_.empty() && now - young_.begin()->first >= std::min(options_.least_age, options_.retention)) {
     const JobId job = old_.insert(young_.extract(young_.begin())).position->second;
@@ -66,6 +74,7 @@ std::vector<JobId> Expiry::take_due(Instant now) {
       while (shelves.contains(user) && is_overfull(shelves.at(user)))
         take(shelves.at(user).all.begin()->second);
     }
+    while (const std::optional<JobId> job = first_too_heavy(shelves)) take(*job);
     const std::size_t most = was_left ? options_.max_finished_detached : options_.max_finished;
     while (const std::optional<JobId> job = first_beyond(shelves, most)) take(*job);
   }

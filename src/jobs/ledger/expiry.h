@@ -41,6 +41,7 @@ class Expiry {
 
   bool is_overfull(const Shelf& shelf) const;
   static std::optional<JobId> first_beyond(const Shelves& shelves, std::size_t most);
+  std::optional<JobId> first_too_heavy(const Shelves& shelves) const;
 
   const LedgerOptions& options_;
   absl::btree_map<JobId, Finished> finished_;

@@ -14,7 +14,9 @@ struct Flush::Answer {
 };
 
 Flush::Flush(Context& context) : context_(context) {
-  context.on<Ask>([this](NodeId from, Ask ask) { context_.post.send(from, Answer{ask.term, ask.round}); });
+  context.on<Ask>([this](NodeId from, Ask ask) {
+    context_.post.send(from, Answer{ask.term, ask.round}, Urgency::prompt, Bearing::none());
+  });
   context.on<Answer>([this](NodeId from, Answer answer) {
     rounds_.at(answer.round).awaited.erase(context_.roster.incarnation_of(from));
     end_rounds();
@@ -31,7 +33,7 @@ void Flush::begin_round(const std::vector<NodeId>& nodes, std::function<void()> 
   Round& round = rounds_[++last_round_] = {context_.term(), {}, std::move(done)};
   for (const NodeId node : nodes) {
     round.awaited.insert(context_.roster.incarnation_of(node));
-    context_.post.send(node, Ask{round.term, last_round_});
+    context_.post.send(node, Ask{round.term, last_round_}, Urgency::prompt, Bearing::none());
   }
 }
 

@@ -22,6 +22,7 @@ struct LeaderSearch::Claim {
   std::uint64_t search;
   ViewNumber last_round_in;
   std::set<JobId> jobs;  // Those whose first process, or its status, is here or on its way.
+  std::map<JobId, std::vector<NodeId>> leads;  // To the others whose tracker is here.
 };
 struct LeaderSearch::Narrow {
   static constexpr std::string_view name = "LeadersStillSought";
@@ -54,9 +55,13 @@ void LeaderSearch::on(Incarnation from, const Ask& ask) {
   shut_out_[from] = ask.jobs;
   Claim claim{ask.search, ask.last_round_in};
   for (const JobId job : ask.jobs) {
-    if (context_.kernel.has_or_expects_leader(job) || knows_status(job)) claim.jobs.insert(job);
+    if (context_.kernel.has_or_expects_leader(job) || knows_status(job)) {
+      claim.jobs.insert(job);
+    } else if (context_.kernel.tracker_of(leader_of(job)) == context_.roster.here()) {
+      claim.leads[job] = context_.kernel.hosts_on_record(leader_of(job));
+    }
   }
-  context_.post.send(from, claim);
+  context_.post.send(from, claim, Urgency::prompt, Bearing::none());
 }
 
 bool LeaderSearch::knows_status(JobId job) const {
@@ -72,7 +77,9 @@ void LeaderSearch::on(Incarnation from, const Claim& claim) {
   }
   if (claim.last_round_in == last_round_in_) awaited_.erase(from);
   if (sought_.empty()) return end();
-  if (awaited_.empty()) advance();
+  for (const auto& [job, nodes] : claim.leads) follow_leads(job, nodes);
+  if (!is_asking_all_) timer_.set_within(0ms);
+  if (is_asking_all_ && awaited_.empty()) advance();
 }
 
 void LeaderSearch::on_view_change() {
@@ -84,6 +91,10 @@ void LeaderSearch::on_view_change() {
     return timer_.cancel();
   }
   if (sought_.empty()) return timer_.set_within(settling_patience);
+  note_coordinators();
+  // A silent lead must not put off the search for those that have been lost since.
+  if (!is_asking_all_ && context_.roster.last_loss() > begun_in_) return end();
+  if (!is_asking_all_) return;
   if (std::exchange(last_round_in_, 0) != 0) awaited_.clear();
   std::erase_if(awaited_, is_dead);
   ask_new_members();
@@ -106,24 +117,47 @@ void LeaderSearch::begin() {
     const RecordTable::Entry* entry = record_table_.find(job);
     if (entry != nullptr && !entry->record().status) sought_.insert(job);
   }
-  if (!sought_.empty()) ask_new_members();
+  if (!sought_.empty()) note_coordinators();
+  for (const JobId job : sought_) follow_leads(job, {context_.kernel.tracker_of(leader_of(job))});
+}
+
+void LeaderSearch::follow_leads(JobId job, const std::vector<NodeId>& nodes) {
+  if (is_asking_all_ || !sought_.contains(job)) return;
+  for (const NodeId node : nodes) {
+    if (!context_.roster.is_up(node)) continue;
+    const Incarnation lead = leads_[job].emplace_back(context_.roster.incarnation_of(node));
+    if (asked_.insert(lead).second) ask(lead, 0);
+  }
+}
+
+bool LeaderSearch::has_run_out_of_leads() const {
+  const auto is_awaited = [this](Incarnation node) { return awaited_.contains(node); };
+  return std::ranges::any_of(sought_,
+                             [&](JobId job) { return std::ranges::none_of(leads_.at(job), is_awaited); });
 }
 
 void LeaderSearch::ask(Incarnation node, ViewNumber last_round_in) {
   awaited_.insert(node);
-  context_.post.send(node, Ask{search_, last_round_in, sought_});
+  context_.post.send(node, Ask{search_, last_round_in, sought_}, Urgency::prompt, Bearing::none());
+}
+
+void LeaderSearch::note_coordinators() {
+  for (const NodeId node : context_.coordinators()) {
+    if (context_.roster.is_up(node)) coordinators_.insert(context_.roster.incarnation_of(node));
+  }
 }
 
 void LeaderSearch::ask_new_members() {
   for (const Member& member : context_.roster.view().members) {
     const Incarnation node{member.node, member.since};
     if (asked_.insert(node).second) ask(node, 0);
-    if (std::ranges::count(context_.coordinators(), member.node) != 0) coordinators_.insert(node);
   }
 }
 
 void LeaderSearch::advance() {
   if (sought_.empty()) return begin();
+  if (!is_asking_all_ && !has_run_out_of_leads()) return;
+  if (!std::exchange(is_asking_all_, true)) ask_new_members();
   if (!awaited_.empty()) return;
   if (last_round_in_ == 0) {
     last_round_in_ = context_.view();
@@ -143,13 +177,16 @@ void LeaderSearch::advance() {
 
 void LeaderSearch::narrow() {
   narrow_timer_.cancel();
-  for (const Incarnation node : asked_) context_.post.send(node, Narrow{sought_});
+  for (const Incarnation node : asked_)
+    context_.post.send(node, Narrow{sought_}, Urgency::prompt, Bearing::none());
 }
 
 void LeaderSearch::end() {
   if (asked_.empty()) return;
   sought_.clear();
   narrow();
+  leads_.clear();
+  is_asking_all_ = false;
   asked_.clear();
   awaited_.clear();
   coordinators_.clear();

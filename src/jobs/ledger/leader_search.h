@@ -5,6 +5,9 @@
 // those in until it hears that the process has been found, or that the search is over. So a process that
 // nobody has claimed can only be among the members that are silent, and is dead once they are. They may have
 // told a coordinator of its exit first, so those are asked again.
+//
+// It begins with each process's tracker and the nodes that this names, and asks the rest only if one is not
+// there.
 #pragma once
 
 #include <set>
@@ -35,6 +38,9 @@ class LeaderSearch {
   bool knows_status(JobId job) const;
   void begin();
   void ask(Incarnation node, ViewNumber last_round_in);
+  void follow_leads(JobId job, const std::vector<NodeId>& nodes);
+  bool has_run_out_of_leads() const;
+  void note_coordinators();
   void ask_new_members();
   void advance();
   void narrow();
@@ -48,6 +54,8 @@ class LeaderSearch {
 
   // The rest is the searcher's.
   std::set<JobId> sought_;
+  std::map<JobId, std::vector<Incarnation>> leads_;
+  bool is_asking_all_ = false;
   std::uint64_t search_ = 0;
   ViewNumber begun_in_ = 0;
   ViewNumber last_round_in_ = 0;  // That round counts only in the view in which it began.

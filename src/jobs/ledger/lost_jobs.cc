@@ -1,6 +1,7 @@
 #include "jobs/ledger/lost_jobs.h"
 
 #include "base/invariant.h"
+#include "jobs/ledger/job_end.h"
 
 namespace vproc::ledger {
 namespace {
@@ -54,11 +55,12 @@ void LostJobs::look_for_leader(JobId job) {
 
 void LostJobs::watch(const JobRecord& record) {
   if (!watched_.insert(record.id).second) return;
+  const auto emptied = lifetime_.guard([this, job = record.id] {
+    watched_.erase(job);
+    note(job, Finding::empty);
+  });
   context_.kernel.await_job_end(record.id, /*leader_gone=*/record.is_opened(),
-                                lifetime_.guard([this, job = record.id] {
-                                  watched_.erase(job);
-                                  note(job, Finding::empty);
-                                }));
+                                after_earlier_attempts(context_.kernel, record.overlapped, emptied));
 }
 
 void LostJobs::note(JobId job, Finding finding) {

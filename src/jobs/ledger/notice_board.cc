@@ -12,11 +12,23 @@ Notice probably_killed_with(NodeId node) {
   return {.text = std::string(probably_killed_by_node_failure), .forbids_success = false, .nodes = {node}};
 }
 
+bool only_tells_of_failed_node(const JobRecord& news) {
+  const auto is_of_failure = [](const Notice& notice) {
+    return notice.text == killed_by_node_failure || notice.text == probably_killed_by_node_failure;
+  };
+  JobRecord bare{.id = news.id};
+  bare.notices = news.notices;
+  return !news.notices.all().empty() && std::ranges::all_of(news.notices.all(), is_of_failure) &&
+         news == bare;
+}
+
 NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {
   Kernel& kernel = context.kernel;
   kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
   kernel.hooks().need_lost = [&kernel](JobId job, NodeId node) {
-    kernel.add_notice(job, {.text = std::string(need_lost_unheard), .nodes = {node}});
+    Notice notice{std::string(need_lost)};
+    if (node != no_node) notice.nodes = {node};
+    kernel.add_notice(job, notice);
   };
   kernel.hooks().perhaps_lost = [&kernel](JobId job, NodeId node) {
     kernel.add_notice(job, probably_killed_with(node));

@@ -25,5 +25,7 @@ class NoticeBoard {
 
 Notice killed_with(NodeId node);
 Notice probably_killed_with(NodeId node);
+// With one of those. No user can cause that, and a failed rack brings thousands.
+bool only_tells_of_failed_node(const JobRecord& news);
 
 }  // namespace vproc::ledger

@@ -8,8 +8,7 @@ namespace {
 
 // Most orphans of a Ctrl-C have ended by then, and so cost no message.
 constexpr Duration telling_delay = 10ms;
-constexpr Duration needs_period =
-    50ms;  // Nothing announces that an orphan has become a need, or ceased to be.
+constexpr Duration needs_period = 50ms;  // The least, between two searches for orphaned needs.
 
 }  // namespace
 
@@ -30,6 +29,7 @@ OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTab
       timer_(context.timers, [this] { tell(here_); }) {
   context.kernel.hooks().orphans_changed = std::bind_front(&OrphanWatch::note, this);
   context.kernel.hooks().await_orphans_known = std::bind_front(&OrphanWatch::await_known, this);
+  context.kernel.hooks().turn_ending = std::bind_front(&OrphanWatch::review_needs, this);
   context.post.on<Orphans>([this](Incarnation from, Orphans&& news) {
     heard_.insert(from);
     if (term_ && term_->archive) term_->archive->note_change();
@@ -79,14 +79,17 @@ std::set<JobId> OrphanWatch::find_needs(const std::set<JobId>& jobs) const {
   return found;
 }
 
+// An orphan can become a need, or cease to be one, only in a turn. So an idle node is not woken to look.
 void OrphanWatch::review_needs() {
+  if (here_.empty()) return;
+  const Instant now = context_.timers.now();
+  if (now < next_review_) return needs_timer_.set_within(next_review_ - now);
+  next_review_ = now + needs_period;
   if (find_needs(here_) != with_needs_) tell(here_);
-  if (!here_.empty()) needs_timer_.set_within(needs_period);
 }
 
 void OrphanWatch::tell(const std::set<JobId>& jobs) {
   with_needs_ = find_needs(jobs);
-  if (!jobs.empty()) needs_timer_.set_within(needs_period);
   tell_witnesses({jobs, with_needs_});
   if (!jobs.empty()) told_.insert(context_.coordinators().begin(), context_.coordinators().end());
   const Orphans news{++last_telling_, {jobs, with_needs_}};
@@ -101,15 +104,18 @@ void OrphanWatch::tell(const std::set<JobId>& jobs) {
 
 void OrphanWatch::tell_witnesses(const OrphanedJobs& jobs) {
   std::map<NodeId, Testimony> news;
-  for (const NodeId node : std::exchange(witnesses_, {})) news[node] = {};
+  const auto told = std::exchange(witnesses_, {});
+  for (const auto& [witness, testimony] : told) news[witness.node] = {};
   for (const JobId job : jobs.all) news[job.origin()].jobs.all.insert(job);
   for (const JobId job : jobs.with_needs) news[job.origin()].jobs.with_needs.insert(job);
   for (auto& [node, testimony] : news) {
     if (node == context_.roster.here() || !context_.roster.is_up(node)) continue;
-    if (!testimony.jobs.all.empty()) witnesses_.insert(node);
     for (const NodeId coordinator : context_.coordinators())
       testimony.coordinators.push_back(context_.roster.incarnation_of(coordinator));
-    context_.post.send(node, testimony, Urgency::prompt, Bearing::none());
+    const Incarnation witness = context_.roster.incarnation_of(node);
+    if (const auto last = told.find(witness); last == told.end() || last->second != testimony)
+      context_.post.send(witness, testimony, Urgency::prompt, Bearing::none());
+    if (!testimony.jobs.all.empty()) witnesses_[witness] = std::move(testimony);
   }
 }
 
@@ -134,7 +140,7 @@ void OrphanWatch::release_waiters() {
 
 void OrphanWatch::mourn_needs(NodeId node, const OrphanedJobs& jobs, JobId job) {
   if (jobs.with_needs.contains(job))
-    submitter_.submit_notice(job, {.text = std::string(need_lost_unheard), .nodes = {node}});
+    submitter_.submit_notice(job, {.text = std::string(need_lost), .nodes = {node}});
 }
 
 void OrphanWatch::mourn() {

@@ -17,7 +17,7 @@ namespace vproc::ledger {
 
 class OrphanWatch {
  public:
-  // Takes KernelHooks::orphans_changed and await_orphans_known.
+  // Takes KernelHooks::orphans_changed, turn_ending and await_orphans_known.
   OrphanWatch(Context& context, Submitter& submitter, const RecordTable& record_table);
 
   void on_view_change(const ViewChange& change, bool is_new_term);
@@ -37,6 +37,7 @@ class OrphanWatch {
     static constexpr std::string_view name = "OrphansToWitness";
     OrphanedJobs jobs;                      // Of the receiver's origin. Each message replaces the last.
     std::vector<Incarnation> coordinators;  // That were told.
+    bool operator==(const Testimony&) const = default;
   };
 
   void note(JobId job, bool has_orphans);
@@ -62,9 +63,10 @@ class OrphanWatch {
   std::vector<std::function<void()>> waiters_;
   Timer timer_;
   std::set<JobId> with_needs_;  // As last told.
-  Timer needs_timer_{context_.timers, [this] { review_needs(); }};
+  Instant next_review_{};
+  Timer needs_timer_{context_.timers, [] {}};  // It only causes a turn.
   OrphanArchive::Lists elsewhere_;
-  std::set<NodeId> witnesses_;
+  std::map<Incarnation, Testimony> witnesses_;  // What each was last told.
   std::map<Incarnation, Testimony> witnessed_;  // A dead node's stays until the coordinators have answered.
   std::set<Incarnation> heard_;                 // Of these we know better than the store does.
   // A coordinator's, from its load to the end of its term.

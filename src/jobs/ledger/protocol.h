@@ -41,7 +41,7 @@ struct Context {
 
   template <class M>
   void tell_coordinators(const M& message, Urgency urgency = Urgency::prompt) {
-    for (const NodeId coordinator : coordinators()) post.send(coordinator, message, urgency);
+    for (const NodeId coordinator : coordinators()) post.send(coordinator, message, urgency, Bearing::none());
   }
   template <class M, class Handler>
   void on(Handler handler) {
@@ -103,6 +103,7 @@ struct Question {
   std::optional<std::uint32_t> prompt_notices;  // With `client`: also answer once it has more than this many.
   bool wants_unstored_client = false;
   bool wants_plan = false;
+  JobFilter filter;  // With `list`.
 };
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";

@@ -18,7 +18,7 @@ void RecordServer::on(NodeId from, const Submit& submit) {
   const Receipt receipt{context_.roster.incarnation_of(from), submit.submission};
   if (!record_table_.unstored().contains(job)) return acknowledge(receipt);
   receipts_.emplace(job, receipt);
-  context_.post.send(from, Heard{context_.term(), submit.submission});
+  context_.post.send(from, Heard{context_.term(), submit.submission}, Urgency::prompt, Bearing::none());
   if (submit.record.ended) respond(job);
 }
 
@@ -75,9 +75,11 @@ void RecordServer::answer_deferred() {
 }
 
 void RecordServer::acknowledge(const Receipt& receipt) {
-  context_.post.send(receipt.node, Held{context_.term(), receipt.submission});
+  context_.post.send(receipt.node, Held{context_.term(), receipt.submission}, Urgency::prompt,
+                     Bearing::none());
   context_.kernel.await_claims(lifetime_.guard([this, receipt] {
-    context_.post.send(receipt.node, Filed{context_.term(), receipt.submission}, Urgency::lazy);
+    context_.post.send(receipt.node, Filed{context_.term(), receipt.submission}, Urgency::lazy,
+                       Bearing::none());
   }));
 }
 
@@ -92,8 +94,9 @@ bool RecordServer::answer(Key key, Asker& asker) {
     return false;
   }
   Reply reply{context_.term(), question.token, {}};
-  if (is_list) reply.page = record_table_.list(question.job);
-  if (is_list || !std::exchange(asker.denied, true)) context_.post.send(key.node, reply);
+  if (is_list) reply.page = record_table_.list(question.job, question.filter);
+  if (is_list || !std::exchange(asker.denied, true))
+    context_.post.send(key.node, reply, Urgency::prompt, Bearing::none());
   return is_list;
 }
 
@@ -112,7 +115,7 @@ bool RecordServer::answer_from(const RecordTable::Entry& entry, NodeId node, Ask
   if (has_answer) reply.page.records.push_back(stored);
   if (has_answer && !question.wants_plan) reply.page.records.back().drop_secrets();
   if (has_answer && question.wants_unstored_client) reply.page.records.back().client = entry.record().client;
-  context_.post.send(node, reply);
+  context_.post.send(node, reply, Urgency::prompt, Bearing::none());
   return !has_heard_more;
 }
 

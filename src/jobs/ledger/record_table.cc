@@ -20,7 +20,7 @@ std::size_t weight_of(const JobRecord& record) {
   for (const auto& [path, program] : record.programs.or_blank())
     programs += sizeof program + path.size() + program.end.size();
   return fixed_part + programs + record.command.size() + record.output.size() + record.plan.size() +
-         record.notices.all().size() * Notices::max_text +
+         record.submitted.size() + record.notices.all().size() * Notices::max_text +
          (progress.departed.size() + progress.corrections.size()) * per_departed_node;
 }
 
@@ -133,19 +133,40 @@ const RecordTable::Entry* RecordTable::find(JobId job) const {
   return latest;
 }
 
-JobPage RecordTable::list(JobId from) const {
+std::set<JobId> RecordTable::attempts_of(JobId job) const {
+  const Entry* named = find(job);
+  if (named == nullptr) return {};
+  std::set attempts{named->stored.id};
+  for (auto link = predecessors_.find(named->stored.id);
+       link != predecessors_.end() && attempts.insert(link->second).second;)
+    link = predecessors_.find(link->second);
+  for (const Entry* each = named;
+       each != nullptr && each->stored.successor && attempts.insert(*each->stored.successor).second;)
+    each = find(*each->stored.successor);
+  return attempts;
+}
+
+JobPage RecordTable::list(JobId from, const JobFilter& filter) const {
   // Three coordinators each send the asker a page, so each sends a third of what may be held at once.
   const std::size_t page_size = (context_.options.page_size + 2) / 3;
   JobPage page;
-  for (auto each = entries_.lower_bound(from); each != entries_.end() && !page.next; ++each) {
+  const auto add = [&](const JobRecord& record) {
     if (page.records.size() == page_size) {
-      page.next = each->first;
-    } else if (each->second.stored.is_opened()) {
-      JobRecord& row = page.records.emplace_back(each->second.stored);
+      page.next = record.id;
+    } else if (record.is_opened() && (filter.name.empty() || record.name == filter.name)) {
+      JobRecord& row = page.records.emplace_back(record);
       row.drop_secrets();
       if (row.progress) row.progress->failures = {};
     }
+  };
+  if (filter.attempts_of) {
+    for (const JobId job : attempts_of(*filter.attempts_of)) {
+      if (job >= from && !page.next && entries_.contains(job)) add(entries_.at(job).stored);
+    }
+    return page;
   }
+  for (auto each = entries_.lower_bound(from); each != entries_.end() && !page.next; ++each)
+    add(each->second.stored);
   return page;
 }
 

@@ -41,9 +41,10 @@ class RecordTable {
   // Only a job whose start is on record.
   const Entry* find(JobId job) const;
   const JobRecord* find_unfinished(JobId job) const;  // Whether or not its start is on record.
-  JobPage list(JobId from) const;
+  JobPage list(JobId from, const JobFilter& filter) const;
 
  private:
+  std::set<JobId> attempts_of(JobId job) const;
   Entry& begin_change(JobId job);
   void end_change(const Entry& entry);
   void shelve(const Entry& entry);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/numbers.h"
+#include "jobs/stored_redo.h"
 #include "stored/earlier_layouts.h"
 #include "stored/format.h"
 
@@ -25,6 +26,9 @@ constexpr auto fields<Notice> = std::tuple{
 template <>
 constexpr auto fields<UsersGroups> = std::tuple{Field{1, &UsersGroups::gid}, Field{2, &UsersGroups::groups}};
 template <>
+constexpr auto fields<Prerequisite> =
+    std::tuple{Field{1, &Prerequisite::job}, Field{2, &Prerequisite::must_succeed}};
+template <>
 constexpr auto fields<ModelsProgram> = std::tuple{
     Field{1, &ModelsProgram::seen_ns}, Field{2, &ModelsProgram::size}, Field{3, &ModelsProgram::modified_ns},
     Field{4, &ModelsProgram::digest},  Field{5, &ModelsProgram::end},
@@ -38,10 +42,8 @@ constexpr auto fields<JobScratch> = std::tuple{
 };
 template <>
 constexpr auto fields<Tally> = std::tuple{
-    Field{1, &Tally::begun},
-    Field{2, &Tally::done},
-    Field{3, &Tally::failed},
-    Field{4, &Tally::cpu_us},
+    Field{1, &Tally::begun},  Field{2, &Tally::done},     Field{3, &Tally::failed},
+    Field{4, &Tally::cpu_us}, Field{5, &Tally::enrolled},
 };
 template <>
 constexpr auto fields<Correction> =
@@ -58,15 +60,16 @@ template <>
 constexpr auto fields<Progress> = std::tuple{
     Field{1, &Progress::total},       Field{2, &Progress::departed},    Field{3, &Progress::failures},
     Field{4, &Progress::is_in_doubt}, Field{5, &Progress::corrections}, Field{6, &Progress::stage},
+    Field{7, &Progress::closures},
 };
 template <class T>
 constexpr auto fields<room::Revised<T>> =
     std::tuple{Field{1, &room::Revised<T>::revision}, Field{2, &room::Revised<T>::value}};
 template <>
 constexpr auto fields<room::JobSettings> = std::tuple{
-    Field{1, &room::JobSettings::priority},
-    Field{2, &room::JobSettings::cores},
-    Field{3, &room::JobSettings::memory},
+    Field{1, &room::JobSettings::priority},   Field{2, &room::JobSettings::cores},
+    Field{3, &room::JobSettings::memory},     Field{4, &room::JobSettings::highest_priority},
+    Field{5, &room::JobSettings::most_cores}, Field{6, &room::JobSettings::most_memory},
 };
 template <>
 constexpr auto fields<JobRecord> = std::tuple{
@@ -107,6 +110,16 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{80, &JobRecord::told_to_end_by},
     Field{81, &JobRecord::has_lasting_output},
     Field{82, &JobRecord::unlisted_groups},
+    Field{100, &JobRecord::allows_loss},
+    Field{101, &JobRecord::may_have_had_orphans},
+    Field{120, &JobRecord::redos},
+    Field{130, &JobRecord::may_overlap},
+    Field{131, &JobRecord::overlapped},
+    Field{140, &JobRecord::resumer},
+    Field{141, &JobRecord::after},
+    Field{142, &JobRecord::readiness},
+    Field{200, &JobRecord::model_log},
+    Field{201, &JobRecord::submitted},
 };
 
 }  // namespace vproc::stored

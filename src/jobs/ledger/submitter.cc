@@ -2,6 +2,7 @@
 
 #include "base/callbacks.h"
 #include "base/wait_group.h"
+#include "jobs/ledger/notice_board.h"
 
 namespace vproc::ledger {
 
@@ -22,19 +23,39 @@ void Submitter::submit_to_all(JobRecord record, std::function<void()> on_held) {
 void Submitter::submit_notice(JobId job, const Notice& notice, std::function<void()> on_safe) {
   JobRecord news{.id = job};
   news.notices.add(notice);
-  submit(std::move(news), std::move(on_safe));
+  if (!only_tells_of_failed_node(news)) return submit(std::move(news), std::move(on_safe));
+  std::uint64_t& submission = gathered_[job];
+  if (submission == 0) {
+    submission = ++last_submission_;
+    pending_[submission] = {.record = {.id = job}, .made_in = context_.view()};
+  }
+  Pending& pending = pending_.at(submission);
+  pending.record.notices.add(notice);
+  if (on_safe) add_listener(pending.on_safe, std::move(on_safe));
+  gathering_timer_.set_within(0ms);
+}
+
+void Submitter::send(std::uint64_t submission, const Pending& pending) {
+  context_.tell_coordinators(Submit{context_.term(), submission, pending.record, pending.made_in});
+}
+
+void Submitter::send_gathered() {
+  for (const auto& [job, submission] : std::exchange(gathered_, {}))
+    send(submission, pending_.at(submission));
 }
 
 void Submitter::add(Pending pending) {
-  context_.tell_coordinators(Submit{context_.term(), ++last_submission_, pending.record, pending.made_in});
+  send_gathered();
+  send(++last_submission_, pending);
   if (pending.record.is_opened()) context_.kernel.reserve(pending.record.id);
   pending_[last_submission_] = std::move(pending);
 }
 
 void Submitter::resubmit() {
+  gathered_.clear();
   for (auto& [submission, pending] : pending_) {
     pending.heard = pending.held = pending.filed = {};
-    context_.tell_coordinators(Submit{context_.term(), submission, pending.record, pending.made_in});
+    send(submission, pending);
   }
 }
 

@@ -13,6 +13,7 @@ class Submitter {
   void submit(JobRecord record, std::function<void()> on_safe = nullptr);
   // `on_held` is called once every coordinator of one term knows that the store has it.
   void submit_to_all(JobRecord record, std::function<void()> on_held);
+  // Those of failed nodes that one turn brings about a job go as one, since a failed rack brings thousands.
   void submit_notice(JobId job, const Notice& notice, std::function<void()> on_safe = nullptr);
   void hand_on(JobRecord record) { add({std::move(record)}); }  // Another node's news.
   void resubmit();                                              // In a new term.
@@ -32,10 +33,14 @@ class Submitter {
   void on_heard(NodeId from, std::uint64_t submission, bool is_stored);
   void on_filed(NodeId from, std::uint64_t submission);
   void add(Pending pending);
+  void send(std::uint64_t submission, const Pending& pending);
+  void send_gathered();
 
   Context& context_;
   std::map<std::uint64_t, Pending> pending_;
   std::uint64_t last_submission_ = 0;
+  std::map<JobId, std::uint64_t> gathered_;  // Pending, and not yet sent.
+  Timer gathering_timer_{context_.timers, [this] { send_gathered(); }};
 };
 
 }  // namespace vproc::ledger

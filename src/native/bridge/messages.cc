@@ -28,7 +28,8 @@ Launch Launch::of(Program program, std::vector<Stream>& streams) {
                 .umask = program.umask,
                 .limits = std::move(program.limits),
                 .niceness = program.niceness,
-                .scheduling = std::move(program.scheduling)};
+                .scheduling = std::move(program.scheduling),
+                .script = std::move(program.script)};
   for (const Descriptors::Entry& entry : program.descriptors.entries()) {
     launch.descriptors.push_back(entry.fd);
     streams.push_back(entry.stream);
@@ -45,7 +46,8 @@ std::optional<Program> Launch::into_program(const std::vector<Stream>& streams) 
                   .umask = umask,
                   .limits = std::move(limits),
                   .niceness = niceness,
-                  .scheduling = std::move(scheduling)};
+                  .scheduling = std::move(scheduling),
+                  .script = std::move(script)};
   for (std::size_t i = 0; i < streams.size(); ++i) {
     if (streams[i] == nullptr || descriptors[i] <= (i == 0 ? -1 : descriptors[i - 1])) return std::nullopt;
     program.descriptors.set(descriptors[i], streams[i]);

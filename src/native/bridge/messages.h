@@ -41,8 +41,9 @@ struct Grant {
   StreamKey key = 0;
   Description::Kind kind = Description::Kind::null;
   bool readable = false, writable = false, terminal = false;
-  std::uint32_t type = 0;  // The S_IFMT bits.
-  std::string device;      // As in Provenance.
+  std::uint32_t type = 0;    // The S_IFMT bits.
+  std::string device;        // As in Provenance.
+  bool may_be_list = false;  // See Streams::withheld_input.
 };
 
 struct GiveBack {
@@ -59,6 +60,8 @@ struct Loan {
       0;  // It changes when the daemon drops every grant, as it does with the job's last program here.
 };
 
+struct Spread {};  // The job has sent its first process or file away: see process/shared_watches.h.
+
 struct RecallOutputs {};  // As StreamHooks::recall_outputs.
 struct OutputsRecalled {};
 
@@ -70,10 +73,8 @@ struct OfferPipe {
   files::AdoptedFile read_end, write_end;
 };
 
-struct OpenNull {
-  using Answer = std::optional<Grant>;
-  int flags = 0;
-};
+// In BecomeShell, this plus an access mode stands for /dev/null, which needs no grant.
+inline constexpr StreamKey first_null_key = UINT64_MAX - 3;
 
 // For the agent's descriptors that are behind the job's streams.
 struct ListHomes {
@@ -252,6 +253,7 @@ struct Allowance {
   StreamKey stream = 0;
   std::uint32_t bytes = 0;
   std::uint64_t check = 0;  // The wish's.
+  bool is_exact = false;    // See streams::Credit.
 };
 
 // Those for pipes. It comes ahead of any news that a pipe's last reader has gone.
@@ -315,13 +317,13 @@ struct FindPipeUsers {
   int descriptor = -1;
   bool is_about_leavers =
       false;  // See PipesInDoubt. The streams of those that have ended are given back first.
-  bool is_about_opening = false;  // Of a regular file. Any holder then counts as a writer.
 };
 
 struct PipeUsers {
   std::uint64_t id = 0;
   bool has_reader = true, has_writer = true;
   bool has_leavers = false;
+  std::vector<Key> readers;
 };
 
 struct DoubtPipe {  // See StreamHooks::doubt_pipe.
@@ -384,6 +386,7 @@ struct Launch {
   int niceness = 0;
   std::string scheduling;
   std::vector<int> descriptors;  // In order. Each has a stream among those that go with this.
+  Box<SubmittedScript> script;
 
   static Launch of(Program program, std::vector<Stream>& streams);
   // Empty if the streams do not fit the descriptors.
@@ -403,13 +406,15 @@ struct Start {
   std::vector<std::pair<Grant, Loan>> streams;
   // For each thread: 0, or one more than the index of the stream on which it has a call set aside.
   std::vector<std::uint64_t> unanswered;
-  bool is_tenant = false;      // It runs under a `need`.
+  bool is_tenant = false;         // It runs under a `need`.
+  std::set<std::string> counted;  // As in Tenancy.
   bool has_way_back = false;   // To the queue. If this machine cannot start it, the agent says CouldNotStart.
   std::optional<Alarm> alarm;  // That a managed process had.
   bool is_model = false;       // As in Compared.
   std::set<std::string> tags;  // As in FileCompared.
   bool uses_job_control = false;
   bool may_get_receipt = false;  // So each FIFO that it makes or opens must be seen.
+  bool has_spread = false;       // As after a Spread.
   // These are the same in every Start.
   std::optional<ties::Places> places;
   bool may_copy_ahead = false;
@@ -463,6 +468,10 @@ struct CompareFile {
   Key process = 0;
   likeness::FileUse use;
   bool may_leave = true;
+};
+struct ChangesFile {  // On this machine's own disk: see likeness/changes.h.
+  Key process = 0;
+  std::string path;
 };
 struct FileCompared {
   enum class Outcome : std::uint8_t { alike, differs, extra_program, unknown };
@@ -519,6 +528,10 @@ struct SetParentDeathSignal {
 struct NoteDisturbance {
   Key process = 0;
 };
+struct NoteKeyLook {  // As Kernel::note_key_look.
+  Key process = 0;
+};
+
 struct NoteFifo {  // As Kernel::note_fifo.
   Key process = 0;
   std::string path;
@@ -624,6 +637,7 @@ struct VisitHome {
     std::optional<std::string> refusal;
     int descriptor = -1;      // With a refusal, if the home has come to this node: the agent's own, on loan.
     bool is_far_log = false;  // Its appends must be sent to the log's keeper.
+    bool is_here = false;     // The home is this node.
   };
   Key process = 0;
   StreamKey stream = 0;
@@ -644,6 +658,7 @@ struct Kill {
   Scope target;
   int signal = 0;
   std::optional<std::uint64_t> value;
+  SignalForm form;
 };
 struct SetGroup {
   std::uint32_t pid = 0, pgid = 0;

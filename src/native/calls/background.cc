@@ -9,7 +9,6 @@
 #include <cstring>
 
 #include "native/calls/calls.h"
-#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
 #include "native/trace/exports.h"
 
@@ -40,6 +39,15 @@ void set_in_background(const Process& process, bool is_in) {
 }
 
 bool runs(const Syscall& call, std::string_view program) { return call.process.binary().ends_with(program); }
+
+// Only these have an `&`. Some carry a version in their names.
+bool runs_shell(const Syscall& call) {
+  constexpr std::array shells{"sh",   "ash",  "bash", "busybox", "dash", "ksh",
+                              "lksh", "mksh", "posh", "yash",    "zsh"};
+  const std::string& path = call.process.binary();
+  const std::string name = path.substr(path.rfind('/') + 1);
+  return std::ranges::count(shells, name.substr(0, name.find_first_of("0123456789-. "))) != 0;
+}
 
 // Changes to a program's code, each at a distance from its entry point, in the order in which to make them.
 using Patches = std::vector<std::pair<std::int64_t, std::string>>;
@@ -99,19 +107,27 @@ Patches find_patches(const Syscall& call) {
   return found->second;
 }
 
+Detour find_detour(const Syscall& call) {
+  const Patches patches = find_patches(call);
+  const Address entry = entry_point_of(call.tracee.tid());
+  Detour detour;
+  if (entry == 0) return detour;
+  for (const auto& [distance, bytes] : patches) detour.emplace_back(entry + distance, bytes);
+  return detour;
+}
+
 // A bash that began with SIGINT ignored makes no call for a trap on it, and keeps no note of one. So it is
 // made to make one. Its forks inherit the change, and a move carries it like any other to its memory.
 bool watch_for_trap(const Syscall& call) {
   bool& reports_traps = call.process.traits.background_shell.reports_traps;
   if (reports_traps) return true;
-  const Patches patches = find_patches(call);
-  const Address entry = entry_point_of(call.tracee.tid());
+  const auto detour = call.process.detour ? call.process.detour : std::make_shared<Detour>();
+  if (detour->empty()) *detour = find_detour(call);
   const RealFd memory = RealFd::open(procfs::path(call.tracee.tid(), "mem"), O_WRONLY);
-  reports_traps = entry != 0 && !patches.empty() && std::ranges::all_of(patches, [&](const auto& patch) {
-                    const auto& [distance, bytes] = patch;
-                    return pwrite(memory.get(), bytes.data(), bytes.size(),
-                                  static_cast<off_t>(entry) + distance) == std::ssize(bytes);
-                  });
+  reports_traps = !detour->empty() && std::ranges::all_of(*detour, [&](const auto& patch) {
+    const auto& [address, bytes] = patch;
+    return pwrite(memory.get(), bytes.data(), bytes.size(), static_cast<off_t>(address)) == std::ssize(bytes);
+  });
   return reports_traps;
 }
 
@@ -176,6 +192,7 @@ void follow_interrupts(const Syscall& call, Address handler, const procfs::Threa
   if (is_bash && awaits_child(before) && !(ignores && call.process.traits.background_shell.is_bash())) return;
 
   Lineage& lineage = call.process.lineage;
+  lineage.interrupts.is_by_shell = runs_shell(call);
   // For `&`, both shells ask for the old action. dash's `trap` does not.
   lineage.interrupts.began_to_ignore = ignores && (before.ignored & bit_of(SIGINT)) == 0 && call.arg(2) != 0;
   if (is_bash) {
@@ -286,7 +303,6 @@ void note_spawn(const Syscall& call) {
 }
 
 void note_execve(const Syscall& call) {
-  settle_unheard_loss(call.process, call.tracee);
   Lineage& lineage = call.process.lineage;
   lineage.interrupts.has_trapped =
       call.process.traits.background_shell.is_dash() && has_trap_in_table(call.tracee).value_or(false);
@@ -300,7 +316,7 @@ void settle_interrupts(Process& process, const Lineage& before) {
   const bool is_again = before.interrupts.ignores_again && before.interrupts.last_ignored == as_for_a_child;
   if (before.interrupts.has_trapped) {
     set_in_background(process, false);
-  } else if (was_dash || (before.is_forked && (is_new || is_again))) {
+  } else if (was_dash || (before.is_forked && before.interrupts.is_by_shell && (is_new || is_again))) {
     set_in_background(process, true);
   }
 }

@@ -8,6 +8,7 @@
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "room/default_needs.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -54,11 +55,12 @@ Task give_to_bash(Syscall& call, std::string bash) {
 
 Task hand_on_bare_script(Syscall& call) {
   const ProgramNeeds& needs = call.self.job().needs;
-  if (needs.empty() || call.self.is_tenant() || call.number() != SYS_execve ||
-      call.process.traits.has_changed_user)
-    co_return;
+  if (needs.empty() || call.number() != SYS_execve || call.process.traits.has_changed_user) co_return;
   const std::string script = string_at(call, call.arg(0));
-  if (script.starts_with('-') || !needs.contains(script.substr(script.rfind('/') + 1))) co_return;
+  const auto options = needs.find(script.substr(script.rfind('/') + 1));
+  if (script.starts_with('-') || options == needs.end() ||
+      !room::options_to_ask(options->second, call.self.counted()))
+    co_return;
   const std::string bash = procfs::read_link(call.tracee.tid(), "exe");
   if (!bash.ends_with("/bin/bash")) co_return;
   const std::string path =

@@ -58,7 +58,9 @@ Task blocking_mode(Syscall& call) {
   if (call.number() == SYS_ioctl) co_return call.answer(0);
   if (call.int_arg(1) == F_SETFL)
     co_return call.answer(own && fcntl(own.get(), F_SETFL, call.int_arg(2)) != 0 ? -errno : 0);
-  const int flags = procfs::flags_of(call.tracee.tid(), call.int_arg(0)) & ~shares_mode;
+  int flags = procfs::flags_of(call.tracee.tid(), call.int_arg(0)) & ~shares_mode;
+  // A socket goes both ways, though its proxy does not.
+  if (RemoteStreams::type_of(proxy->stream()) == S_IFSOCK) flags = (flags & ~O_ACCMODE) | O_RDWR;
   call.answer(wanted ? (flags & ~O_NONBLOCK) | (*wanted ? O_NONBLOCK : 0) : flags);
 }
 

@@ -24,6 +24,16 @@ Task note_semaphore(Syscall& call) {
   co_return;
 }
 
+Task note_packets(Syscall& call) {
+  call.process.traits.hints.packets = true;
+  co_return;
+}
+
+Task note_namespace(Syscall& call) {
+  call.process.traits.may_have_namespace = true;
+  co_return;
+}
+
 Task note_advice(Syscall& call) {
   call.process.traits.hints.advice = true;
   co_return;
@@ -94,6 +104,7 @@ Task dispatch(Syscall& call) {
     case SYS_pidfd_open: return pidfd_open(call);
     case SYS_pidfd_getfd: return pidfd_getfd(call);
     case SYS_pidfd_send_signal: return pidfd_send_signal(call);
+    case SYS_exit: return exit_thread(call);
     case SYS_wait4: return wait4(call);
     case SYS_waitid: return waitid(call);
     case SYS_getrusage: return getrusage(call);
@@ -103,6 +114,8 @@ Task dispatch(Syscall& call) {
     case SYS_mount:
     case SYS_move_mount:
     case SYS_umount2: return change_mounts(call);
+    case SYS_unshare:
+    case SYS_setns: return note_namespace(call);
 
     case SYS_getpid:
     case SYS_getppid:
@@ -118,7 +131,12 @@ Task dispatch(Syscall& call) {
     case SYS_setsid: return setsid(call);
     case SYS_setuid:
     case SYS_setreuid:
-    case SYS_setresuid: return set_user(call);
+    case SYS_setresuid: return change_credentials(call, set_user(call));
+    case SYS_setfsuid:
+    case SYS_setgid:
+    case SYS_setregid:
+    case SYS_setresgid:
+    case SYS_setfsgid: return change_credentials(call, call.run());
     case SYS_perf_event_open: return with_pid(call, 1);
     case SYS_getpriority:
     case SYS_setpriority: return with_kind_and_pid(call, PRIO_PROCESS);
@@ -138,12 +156,13 @@ Task dispatch(Syscall& call) {
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_futex: return futex(call);
+    case SYS_pipe2: return note_packets(call);
+    case SYS_set_mempolicy: return set_memory_policy(call);
+    case SYS_sched_setscheduler:
+    case SYS_sched_setattr: return set_scheduling_class(call);
     case SYS_eventfd2: return note_semaphore(call);
     case SYS_madvise: return call.int_arg(2) == MADV_DONTNEED ? drop_pages(call) : note_advice(call);
     case SYS_mmap: return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : map(call);
-    case SYS_mremap: return remap(call);
-    case SYS_mprotect:
-    case SYS_pkey_mprotect: return protect(call);
     case SYS_shmat: return share_memory(call);
     case SYS_execve:
     case SYS_execveat: return exec(call);
@@ -172,7 +191,6 @@ Task dispatch(Syscall& call) {
     case SYS_getcwd:
     case SYS_getdents:
     case SYS_getdents64:
-    case SYS_exit:
     case SYS_exit_group:
     case SYS_semop: return let_run();
     case SYS_semtimedop: return semtimedop(call);
@@ -203,13 +221,17 @@ Task dispatch(Syscall& call) {
     case SYS_statx: return status(call);
     case SYS_ftruncate:
     case SYS_fsync:
+    case SYS_sync_file_range:
     case SYS_fdatasync: return truncate_or_sync(call);
+    case SYS_readahead:
     case SYS_fadvise64: return advise(call);
+    case SYS_fstatfs: return file_system_status(call);
     case SYS_utimensat: return change_file(call);
     case SYS_lseek: return lseek(call);
     case SYS_flock: return flock(call);
     case SYS_io_submit: return io_submit(call);
     case SYS_vmsplice: return vmsplice(call);
+    case SYS_copy_file_range:
     case SYS_sendfile:
     case SYS_tee:
     case SYS_splice: return splice(call);
@@ -267,9 +289,15 @@ Task dispatch_with_devices(Syscall& call) {
   return dispatch(call);
 }
 
+Task dispatch_and_release_streams(Syscall& call) {
+  co_await dispatch_with_devices(call);
+  co_await release_streams(call);
+}
+
 Task screen_and_dispatch(Syscall& call) {
-  return call.process.services().shared_paths() ? screen(call, dispatch_with_devices)
-                                                : dispatch_with_devices(call);
+  if (call.process.services().shared_paths()) return screen(call, dispatch_with_devices);
+  return call.process.locked_streams.empty() ? dispatch_with_devices(call)
+                                             : dispatch_and_release_streams(call);
 }
 
 Task handle_beside_far_folder(Syscall& call) {
@@ -292,6 +320,7 @@ Task handle_and_run(Syscall& call) {
 }  // namespace
 
 Task handle(Syscall& call) {
+  if (opens_submitted_script(call)) return open_submitted_script(call);
   note_look_in_machines_proc(call);
   constexpr std::array changes_of_rights{SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_capset};
   if (std::ranges::count(changes_of_rights, call.number()) != 0)

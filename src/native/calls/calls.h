@@ -37,11 +37,13 @@ bool is_known_alike(const Services& services, bridge::Key process, const files::
                     const files::Reached& reached, likeness::FileUse::Kind kind);
 // Once the call's path at `index` has been walked. Answers the call, which is then made again, unless this
 // machine has there what the job's model does.
+// For a call whose path has given `only_at_home`. It is made again there, or executes a placeholder.
+Task go_to_local_place(Syscall& call, std::string path);
 Task compare_file(Syscall& call, files::Route route, std::size_t index, likeness::FileUse::Kind kind);
 
 // stream_locks.cc
 Task claim_stream(Syscall& call);     // For a record lock. Answers the call unless the kernel may make it.
-Task release_streams(Syscall& call);  // For a call that may give up such a lock, which this lets run.
+Task release_streams(Syscall& call);  // It lets a call run that may give up such a lock.
 
 // news.cc
 Task with_sweeps(Syscall& call, Task (*handler)(Syscall&));
@@ -51,8 +53,11 @@ Task set_word_to_clear(Syscall& call);  // See Thread::word_to_clear. It then ha
 Task clone(Syscall& call);
 Task wait4(Syscall& call);
 Task waitid(Syscall& call);
+void end_make_if_shell_was_lost(Syscall& call, const Waited& child);  // In make_shell.cc.
 Task getrusage(Syscall& call);
 Task times(Syscall& call);
+Task change_credentials(Syscall& call, Task change);  // Which clears the parent-death signal.
+Task exit_thread(Syscall& call);                      // first_thread.cc
 Task prctl(Syscall& call);
 Task ptrace(Syscall& call);
 
@@ -109,6 +114,8 @@ Task hand_on_bare_script(Syscall& call);  // bare_scripts.cc. It may rewrite an 
 
 // pins.cc
 Task pin(Syscall& call, PinScope scope, std::string_view why);
+Task set_memory_policy(Syscall& call);
+Task set_scheduling_class(Syscall& call);
 Task protection_key(Syscall& call);
 Task drop_pages(Syscall& call);
 void note_semaphore_undo(const Syscall& call);
@@ -175,6 +182,9 @@ Task write_at(Syscall& call);
 Task read_file_at(Syscall& call, Stream file, Registers asked);
 Task write_file_at(Syscall& call, Stream file, Registers asked);
 Task lseek(Syscall& call);
+// For bytes that a call has taken from a proxy's stream, and could not deliver.
+Task put_back(Syscall& call, std::shared_ptr<Proxy> proxy, std::string data);
+std::string take_undelivered(Proxy& proxy, std::size_t limit);
 Task count_input(Syscall& call);
 // For a thread that has stopped. Empty unless its write to `proxy` has just returned short.
 std::string part_written(const Tracee& tracee, const Proxy& proxy);
@@ -205,11 +215,6 @@ Task resume_in_kernel(Syscall& call);
 
 // file_locks.cc
 Task map_shared_file(Syscall& call);
-Task watch_protections(
-    Syscall& call);  // For a shared mapping that is not writable yet. It may have the call made again.
-Task protect(Syscall& call);
-Task change_mappings(Syscall& call);  // For a call that may make or move a shared one.
-Task remap(Syscall& call);
 Task seek(Syscall& call, Sought sought, std::optional<Error>& error);  // Answers nothing.
 Task await_other_machine(Syscall& call, Sought lock);
 Task flock(Syscall& call);
@@ -244,6 +249,7 @@ Task count_rest_of_file(Syscall& call, Stream file);  // FIONREAD
 std::optional<std::uint64_t> file_size_limit(const Syscall& call);
 void refuse_for_size(Syscall& call);
 Task advise(Syscall& call);  // posix_fadvise
+Task file_system_status(Syscall& call);
 Task change_file(Syscall& call);
 Task map(Syscall& call);
 Task socket_name(Syscall& call);
@@ -339,6 +345,8 @@ Task read_own_terminal(Syscall& call);
 Task write_own_terminal(Syscall& call);
 Task finish_handing_over(Syscall& call, Pgid continued);  // Answers nothing.
 Task open(Syscall& call, int path_index);
+bool opens_submitted_script(const Syscall& call);  // These two are in submitted_script.cc.
+Task open_submitted_script(Syscall& call);
 Task prepare_for_session(Syscall& call);  // It may have the call made again.
 
 }  // namespace vproc::native::calls

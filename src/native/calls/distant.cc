@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <xxhash.h>
@@ -322,7 +323,7 @@ std::shared_ptr<Proxy> proxy_for(const Syscall& call, std::uint32_t type, int in
 Task await_departure(Syscall& call) {
   const Timers& timers = call.process.services().timers;
   for (const Instant until = timers.now() + travel_patience;
-       timers.now() < until && !call.process.is_held();) {
+       timers.now() < until && !call.process.is_held_back();) {
     call.process.wake_within(travel_patience);
     co_await call.changed();
   }
@@ -333,6 +334,7 @@ Task go_home(Syscall& call, Stream stream, int error, std::string_view what) {
   const bool can_exchange = !call.was_asked() && !call.process.traits.has_own_filter;
   const auto answer = call.self.visit_home(stream, can_exchange);
   const std::optional<std::string>& refusal = answer.refusal;
+  call.process.must_go_home = !refusal;
   if (!refusal) co_return co_await await_departure(call);
   if (answer.descriptor >= 0) {
     bool is_done = false;
@@ -531,6 +533,25 @@ Task advise(Syscall& call) {
   co_return;
 }
 
+// The proxy's pipe would say that the disk has no room.
+Task file_system_status(Syscall& call) {
+  const auto proxy = proxy_for(call, S_IFREG);
+  if (proxy == nullptr) co_return;
+  std::optional<OpenFileStatus> found;
+  co_await describe(call, proxy->stream(), found);
+  if (call.is_answered()) co_return;
+  if (!found) co_return call.fail(EIO);
+  const auto look = [file = *found, shared = call.process.services().shared_paths()] {
+    struct statfs system {};
+    const bool is_known = device_here(shared.get(), file) && statfs(file.path.c_str(), &system) == 0;
+    return is_known ? std::optional(system) : std::nullopt;
+  };
+  std::optional<struct statfs> system;
+  co_await on_worker(call, found->path, look, system);
+  if (!system) co_return call.fail(ENOSYS);
+  call.answer_with(call.arg(1), *system);
+}
+
 Task change_file(Syscall& call) {
   if (const auto proxy = proxy_for(call, S_IFREG))
     co_await reopen_or_go_home(call, proxy->stream(), 0, EOPNOTSUPP,
@@ -539,16 +560,13 @@ Task change_file(Syscall& call) {
 
 Task map(Syscall& call) {
   const int flags = call.int_arg(3);
-  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) co_await change_mappings(call);
   if (const auto proxy = (flags & MAP_ANONYMOUS) == 0 ? proxy_for(call, S_IFREG, 4) : nullptr) {
     if ((flags & MAP_SHARED) == 0 || call.int_arg(2) == PROT_READ)
       co_return co_await reopen_or_go_home(call, proxy->stream(), 4, ENODEV, "map a file");
     co_return co_await go_home(call, proxy->stream(), ENODEV, "map a file");
   }
   if ((flags & MAP_SHARED) != 0 && call.int_arg(2) != PROT_READ) co_await share_memory(call);
-  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) != MAP_SHARED) co_return;
-  if ((call.int_arg(2) & PROT_WRITE) == 0) co_return co_await watch_protections(call);
-  co_await map_shared_file(call);
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) co_await map_shared_file(call);
 }
 
 // Only a socket pair gets a proxy, and neither of its ends has a name. Shells and runtimes ask at their

@@ -9,7 +9,6 @@
 
 #include "base/invariant.h"
 #include "native/calls/calls.h"
-#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -52,10 +51,10 @@ long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& bi
                                                                                         : -EAGAIN;
   }
   whole = (*forked)->pid();
-  if (call.process.open_files.mapped().has_any(MappedFiles::Use::serving))
+  if (call.process.open_files.mapped().has_any(MappedFiles::Use::writing))
     call.self.note(SharedMappings{whole});
   call.process.services().file_comparisons.note_fork(call.self.key(), process.self().key());
-  const std::vector<pid_t> inner_ids = procfs::inner_ids(tid);
+  const auto inner_ids = process.traits.may_have_namespace ? procfs::inner_ids(tid) : std::vector<pid_t>();
   process.traits.is_in_pid_namespace = !inner_ids.empty();
   process.add_thread(inner_ids.empty() ? whole.number : inner_ids.back(), tid).birth = birth;
   if (!call.process.traits.is_in_pid_namespace) return whole.number;
@@ -94,7 +93,7 @@ rusage plus(rusage used, const Usage& more) {
 
 // A write after `wait` has given a pipe's last reader must bring SIGPIPE. But the real process of a child
 // that became a shell may not have died yet. And the daemon's answer overtakes its order to close our own
-// end, which the event loop obeys before it calls a token's function.
+// end, which the event loop obeys before it calls a token's function. The close may then queue behind sweeps.
 Task await_closes(Syscall& call) {
   constexpr Duration look_interval = 100us;
   Services& services = call.process.services();
@@ -103,13 +102,17 @@ Task await_closes(Syscall& call) {
     call.process.wake_within(look_interval + (services.timers.now() - collected) / 4);
     co_await call.changed();
   }
-  co_await call.await([&services](std::function<void()> done) { services.make_token(std::move(done)); });
+  co_await call.await([&services](std::function<void()> done) {
+    services.make_token(
+        [&services, done = std::move(done)] { services.circles.after(files::Sweep::refresh, {}, done); });
+  });
 }
 
 // The first living thread has the children that were adopted, and those of threads that have ended.
 void narrow_to_own_children(const Syscall& call, WaitFor& what) {
   const auto& threads = call.process.threads();
-  const bool has_leader = procfs::status(threads.front()->tracee.tid()).state != 'Z';
+  const bool has_leader = !call.process.accounts.has_first_thread_left &&
+                          procfs::status(threads.front()->tracee.tid()).state != 'Z';
   const auto living = std::span(threads).subspan(has_leader ? 0 : 1);
   if (living.empty() || living.front().get() != &call.thread) {
     what.only_thread = call.thread.id;
@@ -160,10 +163,11 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (call.result() == restart_if_asked && call.process.is_freezing()) call.thread.wants_trap = true;
   if (!child || !child->status.is_final()) co_return;
   call.process.services().pid_files.on_ended(child->pid);
+  call.process.services().inflow.close(call.self.key());  // The next read is to find all that it has left.
   if (!what.peek) {
     call.process.accounts.children.add(child->usage);
     call.process.seats.vacate(child->pid);
-    note_collected(call, *child);
+    end_make_if_shell_was_lost(call, *child);
   }
   co_await await_closes(call);
 }
@@ -221,6 +225,8 @@ Task give_pid_file(Syscall& call, Pid child, Address where) {
   call.answer(fd < 0 ? fd : -EFAULT);
 }
 
+constexpr std::uint64_t new_namespaces = CLONE_NEWNS | CLONE_NEWCGROUP | CLONE_NEWUTS | CLONE_NEWIPC |
+                                         CLONE_NEWUSER | CLONE_NEWPID | CLONE_NEWNET | CLONE_NEWTIME;
 constexpr int which_threads = __WALL | __WCLONE | __WNOTHREAD;
 
 }  // namespace
@@ -246,6 +252,7 @@ Task clone(Syscall& call) {
   if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM && call.thread.word_to_clear)
     co_return co_await set_word_to_clear(call);
   if ((flags & CLONE_VFORK) != 0) note_spawn(call);
+  call.process.traits.may_have_namespace |= (flags & new_namespaces) != 0;
   // Another thread may add a filter too late for the child. Nor would one reach a process that shares our
   // table.
   const Watched watched = call.process.traits.watched;
@@ -326,7 +333,7 @@ Task waitid(Syscall& call) {
   if (child) {
     info.si_signo = SIGCHLD;
     info.si_pid = static_cast<pid_t>(child->pid.number);
-    info.si_uid = static_cast<uid_t>(call.self.job().uid);
+    info.si_uid = static_cast<uid_t>(child->user);
     std::tie(info.si_code, info.si_status) = describe_child(child->status);
     if (call.arg(4) != 0) call.tracee.store(call.arg(4), plus({}, child->usage));
   }
@@ -361,6 +368,26 @@ Task prctl(Syscall& call) {
                             "job of root's can, so keep secrets outside the job");
     default: co_await add_own_filter(call);
   }
+}
+
+Task change_credentials(Syscall& call, Task change) {
+  const auto acting_ids = [&] {
+    const std::string status = procfs::read(call.tracee.tid(), "status");
+    std::string ids;
+    for (const std::string_view line : procfs::split(status, '\n')) {
+      if (!line.starts_with("Uid:") && !line.starts_with("Gid:")) continue;
+      const auto words = procfs::split(line, '\t');  // The real, effective, saved and file-system IDs.
+      ids += fmt::format("{} {} ", words.at(2), words.at(4));
+    }
+    return ids;
+  };
+  int& signal = call.process.accounts.parent_death_signal;
+  const std::string before = signal != 0 ? acting_ids() : "";
+  co_await change;
+  if (signal == 0 || acting_ids() == before) co_return;
+  signal = 0;
+  call.self.set_parent_death_signal(0);
+  call.self.confirm_handling();
 }
 
 Task ptrace(Syscall& call) {

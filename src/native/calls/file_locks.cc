@@ -13,9 +13,7 @@
 #include "native/calls/on_worker.h"
 #include "native/process/process.h"
 #include "native/trace/filter.h"
-#include "os/mountinfo.h"
 #include "streams/marks.h"
-#include "ties/disk_names.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -25,6 +23,7 @@ using Aim = Sought::Aim;
 constexpr Duration release_patience = 2s, database_patience = 20s;
 constexpr std::size_t most_refused_databases = 16;
 constexpr int most_trips_to_map = 3;
+constexpr std::size_t own_files_between_flushes = 256;
 constexpr std::string_view sqlite_memory_suffix = "-shm";
 
 std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
@@ -36,7 +35,7 @@ std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
 Stream file_at_home_in(const Syscall& call) {
   RemoteStreams& streams = call.process.services().streams;
   const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!inode || inode->type != S_IFREG) return nullptr;
+  if (!inode || (inode->type != S_IFREG && inode->type != S_IFDIR)) return nullptr;
   for (const int home : streams.homes()) {
     if (syscall(SYS_kcmp, getpid(), call.tracee.tid(), KCMP_FILE, home, call.int_arg(0)) == 0)
       return streams.find_file(home, fcntl(home, F_GETFL));
@@ -44,7 +43,12 @@ Stream file_at_home_in(const Syscall& call) {
   return nullptr;
 }
 
+Stream first_opening_in(const Syscall& call) {
+  return call.process.first_openings.behind(call.tracee.tid(), call.int_arg(0));
+}
+
 Stream served_file_in(const Syscall& call) {
+  if (Stream first = first_opening_in(call)) return first;
   const auto proxy = file_proxy_in(call);
   return proxy != nullptr ? proxy->stream() : file_at_home_in(call);
 }
@@ -136,7 +140,7 @@ Task pause(Syscall& call) {
   const Timers& timers = call.process.services().timers;
   const Instant until = timers.now() + 20ms + timers.now().time_since_epoch() * 7919 % 200ms;
   call.doze();
-  while (timers.now() < until && !call.was_interrupted() && !call.process.is_held()) {
+  while (timers.now() < until && !call.was_interrupted() && !call.process.is_held_back()) {
     call.process.wake_within(until - timers.now());
     co_await call.changed();
   }
@@ -153,8 +157,8 @@ bool may_have_lock(const Syscall& call) {
   const pid_t tid = call.tracee.tid();
   const UnlistedLocks& unlisted = call.process.services().unlisted_locks;
   const auto file = procfs::inode_behind(tid, call.int_arg(0));
-  return !file || file_proxy_in(call) != nullptr || unlisted.has(*file, UnlistedLocks::open_file) ||
-         unlisted.has(*file, call.process.real_pid()) ||
+  return !file || file_proxy_in(call) != nullptr || first_opening_in(call) != nullptr ||
+         unlisted.has(*file, UnlistedLocks::open_file) || unlisted.has(*file, call.process.real_pid()) ||
          procfs::read(tid, fmt::format("fdinfo/{}", call.int_arg(0))).find("\nlock:") != std::string::npos;
 }
 
@@ -292,45 +296,35 @@ std::optional<bool> is_written_since_job_began(const Syscall& call, int fd) {
   return modified.count() >= call.self.job().began_ns;
 }
 
-// False in any doubt. It may wait for a file server.
-bool is_on_own_disk(const std::string& path) {
-  const auto found = files::glance(RealFd::open(path, O_PATH).get());
-  if (!found) return false;
-  const os::Mounts all = os::read_mounts().value_or(os::Mounts());
-  const auto mount = std::ranges::find(all, found->stx_mnt_id, &mounts::Mount::id);
-  return mount != all.end() && !mount->is_served();
-}
-
 // A descriptor that stays behind brings the program back, so its trips are counted.
 Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_locked, bool is_output) {
-  co_await change_mappings(call);
+  ++call.process.shared_ranges.changes;
   // A file may be listed for longer than it exists, and its inode be given to another.
   const auto number = [path]() -> std::optional<FileNumber> {
     const RealFd file = RealFd::open(path, O_PATH);
     const auto found = files::glance(file.get());
     const auto identity = files::identity_of_file(file.get());
-    if (!found || identity.volume == 0) return std::nullopt;  // Each machine may number its own inodes.
+    // Jobs use a mount only if all machines have the same numbers for its inodes: see mounts::Declarations.
+    if (!found) return std::nullopt;
     const LogName name = files::name_log(path, found->stx_ino, identity);
-    FileNumber numbered{name.mount ^ name.birth, name.inode};
-    // A file server and its clients know no common birth, so only a file that has other links goes without.
-    if (found->stx_nlink > 1)
-      numbered.exports = name.exports != Exports{} ? name.exports : Exports{name.mount};
-    return numbered;
+    return FileNumber{name.mount ^ name.birth, name.inode};
   };
   std::optional<FileNumber> file;
-  co_await on_worker(call, path, number, file);
-  const auto look_at_mount = [path] { return is_on_own_disk(path); };
-  bool has_disk_name = false;
-  co_await on_worker(call, path, look_at_mount, has_disk_name);
+  if (call.process.open_files.is_served(call.tracee.tid(), call.int_arg(4))) {
+    co_await on_worker(call, path, number, file);
+  } else {
+    // This machine may be its file server: see Listeners::find_served_twin.
+    file = FileNumber{.mount = 0, .inode = inode};
+  }
   int& trips = call.process.accounts.trips_to_map;
   const bool may_go = is_output && (trips < most_trips_to_map || call.process.file_quest.is_leaving_to_map);
   const Sought mapping{.aim = Aim::map,
-                       .thing = Thing::at(has_disk_name ? ties::disk_name_of(path) : path),
+                       .thing = Thing::at(path),
+                       .only_reads = (call.int_arg(2) & PROT_WRITE) == 0,
                        .cannot_move = is_locked,
                        .only_asks = !is_locked && !may_go,
                        .file = file};
-  for (std::string& name : ties::names_of_mapping(mapping))
-    call.process.shared_ranges.listed[inode].insert(std::move(name));
+  for (std::string& name : mapping.names()) call.process.shared_ranges.listed[inode].insert(std::move(name));
   std::optional<Error> error;
   co_await seek(call, mapping, error);
   const bool is_moving = error == Error::interrupted;
@@ -339,22 +333,6 @@ Task join_mappers(Syscall& call, std::string path, std::uint64_t inode, bool is_
   call.process.file_quest.is_leaving_to_map = is_moving;
   if (is_moving) co_await await_departure(call);
   if (error == Error::refused) call.fail(ENODEV);
-}
-
-// No look at the process's mappings counts until the kernel has made it.
-Task run_mapping_call(Syscall& call) {
-  if (call.was_asked()) co_return call.restart_trapped();
-  const auto under_way = call.process.shared_ranges.calls;
-  co_await call.run();
-}
-
-// `is_whole` unless another thread may have made or moved a shared one meanwhile.
-Task list_mappings(Syscall& call, std::vector<procfs::Mapping>& mappings, bool& is_whole) {
-  const std::uint64_t changes = call.process.shared_ranges.changes;
-  const bool was_calm = call.process.open_files.are_mappings_calm();
-  const auto look = [tid = call.tracee.tid()] { return procfs::brief_mappings(tid); };
-  co_await on_worker(call, "", look, mappings);
-  is_whole = was_calm && !mappings.empty() && changes == call.process.shared_ranges.changes;
 }
 
 // The file that a lock is on. Its path is empty unless it may be shared with other machines.
@@ -393,9 +371,21 @@ Task require_shared_locks(Syscall& call, std::string path) {
         services.lock_probes.poll(call.self.key(), path, file ? file->device : 0, call.number() != SYS_flock);
     if (verdict == Verdict::kept_local) refuse_local_lock(call);
     if (verdict != Verdict::pending) co_return;
-    if (call.process.is_held()) co_return call.restart();
+    if (call.process.is_held_back()) co_return call.restart();
     co_await call.changed();
   }
+}
+
+// Leaves the call unanswered if that is this node. Scripts seldom look whether they have got their lock.
+Task go_to_first_opening(Syscall& call, Stream first, std::string path) {
+  const auto answer = call.self.visit_home(first);
+  if (!answer.refusal) co_return co_await await_departure(call);
+  if (answer.is_here) co_return;
+  call.self.add_notice(
+      {fmt::format("a lock on {} was refused, since its taker shares that opening with processes "
+                   "on another node, and cannot go there: {}",
+                   path, *answer.refusal)});
+  call.fail(ENOLCK);
 }
 
 // Takes the lock once no other machine has one in the way.
@@ -408,15 +398,22 @@ Task lock_folder(Syscall& call, Locked folder) {
   // The kernel of the node that opened the folder takes the lock, so the claim must be made there.
   if (const auto proxy = file_proxy_in(call)) {
     co_await go_home(call, proxy->stream(), ENOLCK, "lock a folder");
-    if (call.is_answered()) co_return;
+  } else if (const Stream first = first_opening_in(call)) {
+    co_await go_to_first_opening(call, first, folder.path);
   }
+  if (call.is_answered()) co_return;
   std::optional<Error> held;
   co_await seek(call, lock, held);
   if (held && !waits) co_return call.fail(EWOULDBLOCK);
   if (held) co_return co_await await_other_machine(call, lock);
   call.thread.claimed_lock = TriedLock{folder.path, lock.file};
   co_await flock_here(call);
-  if (!call.is_answered()) co_await call.run();
+  if (!call.is_answered()) {
+    co_await call.run();
+    // A process that shares the opening may have left while we waited.
+    if (const Stream left = call.result() == 0 ? file_at_home_in(call) : nullptr)
+      call.process.services().streams.note_lock(left);
+  }
   if (call.thread.claimed_lock) call.self.note(*std::exchange(call.thread.claimed_lock, std::nullopt));
 }
 
@@ -442,7 +439,7 @@ Task seek(Syscall& call, Sought sought, std::optional<Error>& error) {
 // Has the call made again once the lock seems free. The thread sleeps all that time, so any signal ends its
 // wait.
 Task await_other_machine(Syscall& call, Sought lock) {
-  const auto must_return = [&] { return call.was_interrupted() || call.process.is_held(); };
+  const auto must_return = [&] { return call.was_interrupted() || call.process.is_held_back(); };
   lock.only_asks = true;
   for (std::optional<Error> held = Error::interrupted; held && !must_return();) {
     co_await pause(call);
@@ -452,6 +449,7 @@ Task await_other_machine(Syscall& call, Sought lock) {
 }
 
 Task flock(Syscall& call) {
+  call.process.first_openings.drop_closed();
   const int how = call.int_arg(1) & ~LOCK_NB;
   if (how == LOCK_EX || how == LOCK_SH) co_await go_to_locked_pipe(call);
   if (call.is_answered()) co_return;
@@ -500,74 +498,15 @@ Task lock_record(Syscall& call) {
   co_await lock_record_here(call);
 }
 
-// To trap every program's mprotect would slow its allocator.
-Task watch_protections(Syscall& call) {
-  Traits& traits = call.process.traits;
-  const auto& shared = call.process.services().shared_paths();
-  if (shared == nullptr || (procfs::flags_of(call.tracee.tid(), call.int_arg(4)) & O_ACCMODE) != O_RDWR)
-    co_return;
-  const auto verdict = shared->verdict_behind(call.tracee.tid(), call.int_arg(4));
-  if (!(verdict && verdict->keeps_pages) &&
-      !call.process.open_files.may_be_served(call.tracee.tid(), call.int_arg(4)))
-    co_return;
-  if (call.was_asked()) co_return call.restart_trapped();
-  if (traits.filters.protections) co_return co_await run_mapping_call(call);
-  if (traits.has_own_filter) co_return co_await map_shared_file(call);
-  co_await skip(call);
-  const Traps traps{.protections = true, .is_added = true};
-  co_await inject_long_filter(call, traps, traits.filters.protections);
-  call.answer(traits.filters.protections ? restart_always : -ENOMEM);
-}
-
-Task change_mappings(Syscall& call) {
-  ++call.process.shared_ranges.changes;
-  call.process.shared_ranges.known.reset();
-  co_return;
-}
-
-// An allocator makes this call for each large block that grows.
-Task remap(Syscall& call) {
-  const auto has_start = [&](const std::pair<Address, Address>& range) {
-    return range.first <= call.arg(0) && call.arg(0) < range.second;
-  };
-  const auto& known = call.process.shared_ranges.known;
-  if (known && std::ranges::none_of(*known, has_start)) co_return;
-  co_await change_mappings(call);
-  co_await run_mapping_call(call);
-}
-
-// An allocator makes this call for each page that it gains.
-Task protect(Syscall& call) {
-  if (!call.process.open_files.mapped().has_any(MappedFiles::Use::serving)) co_return;
-  const auto is_touched = [&](const std::pair<Address, Address>& range) {
-    return range.first < call.arg(0) + call.arg(1) && call.arg(0) < range.second;
-  };
-  auto& known = call.process.shared_ranges.known;
-  if (known && std::ranges::none_of(*known, is_touched)) co_return;
-  std::vector<procfs::Mapping> mappings;
-  bool is_whole = false;
-  co_await list_mappings(call, mappings, is_whole);
-  std::erase_if(mappings, [](const procfs::Mapping& mapping) { return !mapping.shared; });
-  if (is_whole) {
-    known.emplace();
-    for (const procfs::Mapping& mapping : mappings) known->emplace_back(mapping.start, mapping.end);
-  }
-  for (const procfs::Mapping& mapping : mappings) {
-    const bool gains_right =
-        is_touched({mapping.start, mapping.end}) && (mapping.protection & PROT_WRITE) == 0;
-    if (gains_right && call.process.open_files.mapped().has(mapping.inode))
-      co_await join_mappers(call, mapping.name, mapping.inode, /*is_locked=*/false, /*is_output=*/false);
-  }
-}
-
 // A lock shows that the memory is for talking to others. It is then too late to move the program, so it is
-// refused the memory that it would damage. Outputs are mapped without one.
+// refused the memory that it would damage. Outputs are mapped without one. Whatever the mapping's
+// protection is now, mprotect may make it writable.
 Task map_shared_file(Syscall& call) {
   Services& services = call.process.services();
   const pid_t tid = call.tracee.tid();
   const int fd = call.int_arg(4);
   const auto file = services.places ? procfs::inode_behind(tid, fd) : std::nullopt;
-  if (!file) co_return;
+  if (!file || (procfs::flags_of(tid, fd) & O_ACCMODE) != O_RDWR) co_return;
   const bool is_locked = services.unlisted_locks.has(*file, call.process.real_pid()) ||
                          procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" POSIX ") != std::string::npos;
   std::string path = name_of(call, fd);
@@ -575,9 +514,16 @@ Task map_shared_file(Syscall& call) {
   if (!is_locked || !path.ends_with(sqlite_memory_suffix)) {
     // Inputs, and the caches in hidden folders, are not worth a trip.
     const std::optional<bool> is_new = is_written_since_job_began(call, fd);
-    const bool is_output = is_new == true && path.find("/.") == path.npos;
+    const bool is_output =
+        is_new == true && (call.int_arg(2) & PROT_WRITE) != 0 && path.find("/.") == path.npos;
     if (!is_new || is_kernels_file(path)) co_return;
     if (call.was_asked()) co_return call.restart_trapped();
+    // Only a flush notices an munmap, and none is ever due for the machine's own disk.
+    if ((call.process.shared_ranges.listed.size() + 1) % own_files_between_flushes == 0 &&
+        !call.process.open_files.is_served(tid, fd)) {
+      for (const auto flush = call.process.open_files.flush_and_wake(); !flush.expired();)
+        co_await call.changed();
+    }
     const auto under_way = call.process.shared_ranges.calls;
     co_await join_mappers(call, path, file->number, is_locked, is_output);
     if (!call.is_answered()) co_await call.run();

@@ -385,6 +385,8 @@ Task owner_of_file(Syscall& call) {
     }
     co_return;
   }
+  constexpr std::string_view why = "it has asked for SIGIO, or another signal, from a descriptor";
+  if (command == F_SETSIG || command == F_NOTIFY) co_return co_await pin(call, PinScope::process, why);
   auto owner = command == F_SETOWN ? f_owner_ex{F_OWNER_PID, call.int_arg(2)}
                                    : call.tracee.load<f_owner_ex>(call.arg(2));
   if (!owner || owner->pid == 0) co_return;
@@ -393,7 +395,7 @@ Task owner_of_file(Syscall& call) {
   owner->pid = thread->tracee.tid();
   call.rewritten.set_arg(1, F_SETOWN_EX);
   call.rewritten.set_arg(2, call.stash(*owner));
-  co_await call.run();
+  co_await pin(call, PinScope::process, why);
 }
 
 }  // namespace vproc::native::calls

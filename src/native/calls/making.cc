@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "files/anchor.h"
+#include "files/tmpdir.h"
 #include "native/calls/calls.h"
 #include "native/calls/on_worker.h"
 #include "native/process/process.h"
@@ -157,20 +158,26 @@ void note_opened(const Syscall& call, int flags) {
     call.self.note(Made{Thing::at(std::move(path))});
 }
 
-Task warn_watcher(Syscall& call) {
-  const auto is_on_server = std::make_shared<bool>();
-  const auto start = [&](const std::function<void()>& done) {
-    call.process.services().shared_watches.add(
-        {call.self.pid(), call.int_arg(0), call.reached[0].path, static_cast<std::uint32_t>(call.arg(2))},
-        [=](bool is_so) {
-          *is_on_server = is_so;
-          done();
-        });
-  };
-  co_await call.await(start);
-  if (*is_on_server)
+// See process/shared_watches.h. Toolkits watch hidden folders of settings on a thread of their own, and do
+// without if they cannot. Such a watch must not fail a job that spreads later.
+Task add_watch(Syscall& call) {
+  const std::string path = call.reached[0].path;
+  const auto look = [path] { return std::optional(files::is_on_file_server(path)); };
+  std::optional<bool> is_shared;
+  co_await on_worker(call, path, look, is_shared);
+  if (!is_shared) co_return call.fail(ENOMEM);
+  if (!*is_shared || call.reached[0].type == 0) co_return;
+  SharedWatches& watches = call.process.services().shared_watches;
+  const bool is_toolkits = call.process.threads().size() > 1 && path.find("/.") != path.npos &&
+                           call.self.job().place != PlacePolicy::here;
+  if (watches.has_spread() || is_toolkits) {
     call.process.complain(
-        "is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
+        "may not watch a file server's folder or file by inotify, which would miss other machines' changes: "
+        "have it poll, or keep the job on one node with `vp run --place here`");
+    co_return call.fail(ENOSPC);  // As at Linux's own limit, where programs poll instead.
+  }
+  co_await call.run();
+  if (call.result() >= 0) watches.add(call.reached[0].inode, path);
 }
 
 Task make_numbered(Syscall& call, Kind kind) {
@@ -245,8 +252,7 @@ Task bind(Syscall& call) {
   Sought sought{Sought::Aim::listen, *socket};
   co_await number_socket(call, *socket, sought.file);
   const auto bound = sought.file ? procfs::inode_behind(call.tracee.tid(), call.int_arg(0)) : std::nullopt;
-  for (const std::string& name : bound ? sought.file->names() : std::vector<std::string>())
-    call.self.note(Made{Thing::bound_socket(name, bound->number)});
+  if (bound) call.self.note(Made{Thing::bound_socket(sought.file->name(), bound->number)});
   co_await seek(call, sought);
 }
 
@@ -357,7 +363,7 @@ bool is_look(const Syscall& call) {
 
 Task look(Syscall& call) {
   if (!call.process.services().places) co_return;
-  if (call.number() == SYS_inotify_add_watch) co_await warn_watcher(call);
+  if (call.number() == SYS_inotify_add_watch) co_await add_watch(call);
   if (std::ranges::count(altering_calls, call.number()) != 0) co_await change(call);
 }
 

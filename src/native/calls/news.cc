@@ -7,6 +7,19 @@
 namespace vproc::native::calls {
 namespace {
 
+// Whether the result may show what another process has done.
+bool brings_news(long call, long result) {
+  constexpr std::array reading{SYS_read,     SYS_readv,  SYS_preadv2, SYS_recvfrom, SYS_recvmsg,
+                               SYS_recvmmsg, SYS_splice, SYS_waitid,  SYS_flock};
+  constexpr std::array waiting{SYS_wait4,           SYS_poll,           SYS_ppoll,       SYS_select,
+                               SYS_pselect6,        SYS_epoll_wait,     SYS_epoll_pwait, SYS_epoll_pwait2,
+                               SYS_rt_sigtimedwait, SYS_restart_syscall};
+  if (result < 0)
+    return result == -EPIPE || result == -ESRCH || result == -ECONNRESET || result == -ECONNREFUSED;
+  if (call == SYS_getppid) return result == init_pid.number;
+  return std::ranges::count(reading, call) != 0 || (result > 0 && std::ranges::count(waiting, call) != 0);
+}
+
 using Role = NewsRule::Role;
 
 bool takes_descriptors(long call) { return call == SYS_recvmsg || call == SYS_recvmmsg; }
@@ -178,9 +191,7 @@ Task with_sweeps(Syscall& call, Task (*handler)(Syscall&)) {
   if (waits && call.was_asked() && may_be_handed_lock(call.process)) co_return call.restart_trapped();
   co_await handler(call);
   if (rule.role == Role::locks) co_await follow_lock(call);
-  const bool may_unlock =
-      rule.role == Role::locks || rule.role == Role::closes || call.number() == SYS_close_range;
-  if (may_unlock && !call.process.locked_streams.empty()) co_await release_streams(call);
+  if (!call.process.locked_streams.empty()) co_await release_streams(call);
   if (waits && !call.was_asked() && may_be_handed_lock(call.process) && call.is_answered() &&
       has_brought_news(call, rule))
     co_await follow_wait(call);

@@ -13,7 +13,40 @@ Task pin(Syscall& call, PinScope scope, std::string_view why) {
   co_await call.run();
   if (call.result() < 0) co_return;
   call.process.traits.pins[scope] = why;
+  // A process that has no session keyring gets one by this.
+  if (call.number() == SYS_add_key && call.int_arg(4) == KEY_SPEC_SESSION_KEYRING)
+    call.process.traits.pins[PinScope::keyring] = pins::own_session_keyring;
   if (scope == PinScope::right) call.process.services().directory.confine(call.process.real_pid());
+  if (scope != PinScope::lineage || call.number() != SYS_prctl) co_return;
+  if (call.int_arg(0) == PR_SCHED_CORE && (call.int_arg(1) != PR_SCHED_CORE_CREATE || call.int_arg(2) != 0))
+    co_return;
+  auto& options = call.process.traits.choices.options;
+  std::erase_if(options, [&](const auto& earlier) {
+    return earlier[0] == call.arg(0) &&
+           (call.int_arg(0) != PR_SET_SPECULATION_CTRL || earlier[1] == call.arg(1));
+  });
+  options.push_back({call.arg(0), call.arg(1), call.arg(2), call.arg(3), call.arg(4)});
+}
+
+Task set_memory_policy(Syscall& call) {
+  co_await call.run();
+  if (call.result() != 0) co_return;
+  std::vector<MemoryPolicy>& chosen = call.process.traits.choices.memory_policy;
+  chosen.clear();
+  if (call.int_arg(0) == 0) co_return;  // MPOL_DEFAULT
+  MemoryPolicy& policy = chosen.emplace_back(MemoryPolicy{call.int_arg(0)});
+  const std::uint64_t count = call.arg(1) != 0 ? std::min(call.arg(2) - 1, MemoryPolicy::most_nodes) : 0;
+  for (std::uint64_t first = 0; first < count; first += 64) {
+    const auto word = call.tracee.load<std::uint64_t>(call.arg(1) + first / 8).value_or(0);
+    policy.nodes.at(first / 64) =
+        count - first < 64 ? word & ((std::uint64_t{1} << (count - first)) - 1) : word;
+  }
+}
+
+Task set_scheduling_class(Syscall& call) {
+  call.process.traits.choices.has_class |=
+      call.int_arg(0) == 0 || call.process.find_thread(call.int_arg(0)) != nullptr;
+  return with_pid(call, 0);
 }
 
 Task protection_key(Syscall& call) {

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "base/only_at_home.h"
 #include "files/folder_name.h"
 #include "files/walk_memo.h"
 #include "native/calls/calls.h"
@@ -87,6 +88,7 @@ Task walk(Syscall& call, Route route, files::Reached& reached) {
   OrErrno<files::Reached> found = files::walk_at_once(*shared, route);
   const auto work = [shared, route] { return files::walk(*shared, route); };
   if (!found) co_await on_thread(call, ties::folder_of(route.path), work, found);
+  if (!found && found.error() == only_at_home) co_return co_await go_to_local_place(call, route.path);
   if (!found) co_return call.fail(found.error() == out_of_processes ? ENOMEM : found.error());
   reached = std::move(*found);
 }
@@ -104,7 +106,7 @@ Task walk_paths(Syscall& call, const PathCall& known, std::optional<open_how> ho
   for (std::size_t i = 0; i < known.paths().size() && !call.is_answered(); ++i) {
     const std::optional<Route> route = route_of(call, known.paths()[i], how);
     if (route) co_await walk(call, *route, call.reached.at(i));
-    if (route && !call.is_answered())
+    if (route && !call.is_answered() && !call.reached.at(i).path.empty())
       co_await compare_file(call, *route, i, kind_of_use(call.entry, *route, how));
   }
   if (!how || call.is_answered()) co_return;
@@ -268,7 +270,10 @@ bool passes_at_once(Regulars& regulars, files::SharedPaths& shared, files::WalkM
 bool maps_at_once(files::SharedPaths& shared, pid_t tid, const Registers& call) {
   if (procfs::inode_behind(tid, call.int_arg(4)).value_or(procfs::Inode{}).type != S_IFREG) return false;
   const auto verdict = shared.verdict_behind(tid, call.int_arg(4));
-  return verdict && !verdict->keeps_pages;
+  if (!verdict || verdict->keeps_pages) return false;
+  // One that may come to be written must be listed: see map_shared_file.
+  return (call.int_arg(3) & MAP_SHARED) == 0 ||
+         (procfs::flags_of(tid, call.int_arg(4)) & O_ACCMODE) != O_RDWR;
 }
 
 bool locks_at_once(PlainLocks& locks, files::SharedPaths& shared, pid_t tid, const Registers& call) {
@@ -282,7 +287,8 @@ bool locks_at_once(PlainLocks& locks, files::SharedPaths& shared, pid_t tid, con
 // For a call that was asked, and needed nothing. Only the loop notices a look in the machine's /proc.
 void offer_listener(const Syscall& call) {
   Services& services = call.process.services();
-  if (call.process.traits.has_changed_user || services.agent.proc_root() < 0) return;
+  if (call.process.traits.has_changed_user || call.process.accounts.script || services.agent.proc_root() < 0)
+    return;
   services.regulars->admit(call.tracee.tid(), call.self.key());
   lend_listener(call);
 }
@@ -319,7 +325,9 @@ void lend_listener(const Syscall& call) {
 Task screen(Syscall& call, Task (*handler)(Syscall&)) {
   note_change_of_ways(call);
   bool opens_shared_file = false;
-  if (const PathCall* known = find_path_call(call.number())) {
+  // To execute a file is to look at it, though other handlers need that call.
+  const bool is_unseen = call.number() == SYS_execve && call.process.traits.looks == LookState::unseen;
+  if (const PathCall* known = is_unseen ? nullptr : find_path_call(call.number())) {
     const std::optional<open_how> how = opening_of(call);
     co_await walk_paths(call, *known, how);
     if (call.is_answered()) co_return;

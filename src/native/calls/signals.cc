@@ -2,7 +2,6 @@
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
-#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -14,14 +13,27 @@ struct KernelSigaction {
 
 bool is_signal_or_probe(int signal) { return signal == 0 || is_signal(signal); }
 
-// The value that sigqueue is to send. Only a thread that signals itself may claim to be kill or the kernel,
+// The details that sigqueue is to send. Only a thread that signals itself may claim to be kill or the kernel,
 // as on Linux. Whatever it claims, the signal shows its true sender.
-OrErrno<std::uint64_t> value_in(const Syscall& call, Address info, int target) {
+OrErrno<Queued> details_in(const Syscall& call, Address info, int target) {
   const auto queued = call.tracee.load<siginfo_t>(info);
   if (!queued) return tl::unexpected(EFAULT);
   const bool is_forged = queued->si_code >= 0 || queued->si_code == SI_TKILL;
   if (is_forged && std::cmp_not_equal(target, call.thread.id)) return tl::unexpected(EPERM);
-  return std::bit_cast<std::uint64_t>(queued->si_value);
+  const auto code = static_cast<std::int8_t>(std::clamp(queued->si_code, INT8_MIN, INT8_MAX));
+  return Queued{std::bit_cast<std::uint64_t>(queued->si_value), {code}};
+}
+
+// A crash handler queues its fault again, with all the fields that go with that. Only the kernel knows them.
+Task queue_in_kernel(Syscall& call, int signal, Address info) {
+  call.rewrite(
+      RemoteCall::to(SYS_rt_tgsigqueueinfo, call.process.real_pid(), call.tracee.tid(), signal, info));
+  co_await call.run();
+}
+
+bool is_fault(const Queued& details, int signal) {
+  constexpr std::array faults{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS};
+  return details.form.code > 0 && std::ranges::count(faults, signal) != 0;
 }
 
 bool is_machines_pid(const Syscall& call, std::int64_t pid) {
@@ -37,10 +49,9 @@ Pid process_of_folder(const Syscall& call, int fd) {
 }
 
 // The daemon hands back a signal that waits for a silent client when its sender is to be moved.
-Task ask_to_kill(Syscall& call, Scope target, int signal, std::optional<std::uint64_t> value,
-                 bool& was_made) {
+Task ask_to_kill(Syscall& call, Scope target, int signal, const Queued& details, bool& was_made) {
   Vproc::CallResult reply;
-  co_await call.ask([&] { call.self.kill(target, signal, value); }, &reply);
+  co_await call.ask([&] { call.self.kill(target, signal, details.value, details.form); }, &reply);
   was_made = reply.error != Error::interrupted;
   if (!was_made) call.restart();
 }
@@ -53,15 +64,15 @@ Task kill(Syscall& call) {
                                : call.int_arg(0);
   const int signal = call.int_arg(1);
   if (!is_signal_or_probe(signal)) co_return call.fail(EINVAL);
-  note_kill(call.process);
   if (call.number() == SYS_kill && pid == call.self.pid().number) co_await count_own_question(call);
   if (call.is_answered()) co_return;
-  std::optional<std::uint64_t> value;
+  Queued details;
   if (call.number() == SYS_rt_sigqueueinfo) {
-    const auto queued = value_in(call, call.arg(2), call.int_arg(0));
+    const auto queued = details_in(call, call.arg(2), call.int_arg(0));
     if (!queued) co_return call.fail(queued.error());
-    value = *queued;
+    details = *queued;
     if (pid <= 0) co_return call.fail(ESRCH);
+    if (is_fault(details, signal)) co_return co_await queue_in_kernel(call, signal, call.arg(2));
   }
   if (signal != 0 && is_machines_pid(call, pid)) {
     co_return call.refuse(
@@ -80,7 +91,7 @@ Task kill(Syscall& call) {
   if (pid == -1)
     target = Scope::of(call.self.job().id);  // Not every process of the user's on the whole farm.
   bool was_made = false;
-  co_await ask_to_kill(call, target, signal, value, was_made);
+  co_await ask_to_kill(call, target, signal, details, was_made);
   if (!was_made) co_return;
   const bool is_own = target.kind == Scope::Kind::group ? target.id.number == call.self.pgid().number
                                                         : target.id == call.self.pid();
@@ -96,21 +107,21 @@ Task pidfd_send_signal(Syscall& call) {
   const int signal = call.int_arg(1);
   if (call.int_arg(3) != 0 || !is_signal_or_probe(signal)) co_return call.fail(EINVAL);
   if (pid.number == 0) co_return call.fail(EBADF);
-  std::optional<std::uint64_t> value;
+  Queued details;
   if (call.arg(2) != 0) {
-    const auto queued = value_in(call, call.arg(2), static_cast<int>(pid.number));
+    const auto queued = details_in(call, call.arg(2), static_cast<int>(pid.number));
     if (!queued) co_return call.fail(queued.error());
-    value = *queued;
+    details = *queued;
   }
   bool was_made = false;
-  co_await ask_to_kill(call, Scope::of(pid), signal, value, was_made);
+  co_await ask_to_kill(call, Scope::of(pid), signal, details, was_made);
   if (!was_made) co_return;
   files.on_signalled(pid);
   if (pid.matches(call.self.pid())) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
-// The core knows no threads. So a signal for another process's first goes to the whole process, and one for a
-// later thread is sent by that process's agent.
+// The core knows no threads. So a signal for another process's first joins that process's queue with a mark,
+// and one for a later thread is sent by that process's agent.
 Task kill_thread(Syscall& call) {
   const int first = call.number() == SYS_tkill ? 0 : 1;
   int pid = call.int_arg(0);
@@ -119,11 +130,13 @@ Task kill_thread(Syscall& call) {
   if (call.number() == SYS_tgkill && std::cmp_equal(pid, call.process.own_pid()))
     co_await count_own_question(call);
   if (call.is_answered()) co_return;
-  std::optional<std::uint64_t> value;
+  Queued details;
   if (call.number() == SYS_rt_tgsigqueueinfo) {
-    const auto queued = value_in(call, call.arg(3), id);
+    const auto queued = details_in(call, call.arg(3), id);
     if (!queued) co_return call.fail(queued.error());
-    value = *queued;
+    details = *queued;
+    if (is_fault(details, signal) && std::cmp_equal(pid, call.process.own_pid()))
+      co_return co_await queue_in_kernel(call, signal, call.arg(3));
   }
 
   const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.process.own_pid());
@@ -137,21 +150,22 @@ Task kill_thread(Syscall& call) {
   if (thread == nullptr && pid != id) {
     if (!is_later || std::cmp_equal(pid, call.process.own_pid())) co_return call.fail(ESRCH);
     co_await signal_thread_of(call, pid, id,
-                              call.process.signals().from(call.thread, is_for_all ? 0 : signal, value));
+                              call.process.signals().from(call.thread, is_for_all ? 0 : signal, details));
     if (call.result() < 0 || (call.result() == 0 && !is_for_all)) co_return;
     call.answer(0);
   }
   if (thread != nullptr && !is_for_all) {
-    co_return call.answer(-call.process.signals().send_to(*thread, signal, value));
+    co_return call.answer(-call.process.signals().send_to(*thread, signal, details));
   }
+  details.form.is_for_first_thread = !is_for_all;
   const Pid target = thread != nullptr ? call.self.pid() : Pid{static_cast<std::uint32_t>(pid)};
   bool was_made = false;
-  co_await ask_to_kill(call, Scope::of(target), signal, value, was_made);
+  co_await ask_to_kill(call, Scope::of(target), signal, details, was_made);
   if (was_made && thread != nullptr) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
 Task give_way_to_signal(Syscall& call) {
-  call.process.signals().stop_waiting_for(call.thread);
+  call.process.signals().end_turn_of(call.thread);
   call.process.wake_within(1ms);
   co_await call.changed();
   call.restart();
@@ -175,11 +189,6 @@ Task sigaction(Syscall& call) {
   if (call.result() != 0) co_return;
   constexpr Address has_restorer = 0x04000000;  // SA_RESTORER, which the C library adds to every action.
   note_action(call, (action->flags & ~has_restorer) != 0);
-  const auto note = [&](SignalMask& signals, Address flag) {
-    signals = (signals & ~bit_of(signal)) | ((action->flags & flag) != 0 ? bit_of(signal) : 0);
-  };
-  note(call.process.traits.unmasked_handlers, SA_NODEFER);
-  note(call.process.traits.handlers_on_own_stack, SA_ONSTACK);
   if (signal != SIGCHLD) co_return;
   call.process.set_child_handling({.ignored = ignores,
                                    .no_stop_signals = (action->flags & SA_NOCLDSTOP) != 0,

@@ -1,7 +1,7 @@
-// splice, tee and sendfile, where either side is a proxy. The bytes pass through the agent.
+// splice, tee, sendfile and copy_file_range, where either side is a proxy. The bytes pass through the agent.
 //
-// Invariant: bytes that have left their source are not dropped for a signal or a move, since they cannot be
-// put back. So the call waits for room first, and is not interrupted once it has taken them.
+// Invariant: bytes that have left their source are not dropped for a signal or a move, since only a
+// proxy can take them back. So the call waits for room first, and is not interrupted once it has taken them.
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -58,6 +58,15 @@ int objection_to(const Syscall& call, const Side& from, const Side& to) {
   return 0;
 }
 
+// Otherwise the kernel refuses it, and `cat` or `cp` then writes, which a client's file takes more quickly.
+bool can_copy_range(const Syscall& call, const Side& from, const Side& to) {
+  const auto is_farms_file = [](const Side& side) {
+    return side.type == S_IFREG && (!side.proxy || side.proxy->stream()->kind() == Description::Kind::file);
+  };
+  return is_farms_file(from) && is_farms_file(to) && call.int_arg(5) == 0 &&
+         !call.process.traits.has_own_filter;
+}
+
 // These answer the call only if it cannot go on.
 Task await_real(Syscall& call, Side side, short events) {
   const RealFd copy = RealFd::borrow(call.process.real_pid(), side.fd);
@@ -92,6 +101,8 @@ Task await_room(Syscall& call, Side to) {
 }
 
 Task take_from_proxy(Syscall& call, Side from, std::size_t limit, std::string& data) {
+  if (!call.thread.io) data = take_undelivered(*from.proxy, limit);
+  if (!data.empty()) co_return;
   const Stream stream = from.proxy->stream();
   call.process.services().inflow.close(*from.proxy);
   from.proxy->show_ready(Direction::in, false);
@@ -181,7 +192,7 @@ Task give_to_real(Syscall& call, Side to, std::string data) {
   }
   auto unmap = RemoteCall::to(SYS_munmap, map.result, data.size());
   co_await call.inject(unmap);
-  call.answer(count == std::ssize(data) ? count : last);
+  call.answer(count > 0 ? count : last);
 }
 
 // A real pipe that polls as writable is sure to take only PIPE_BUF bytes.
@@ -211,7 +222,15 @@ Task pass_through(Syscall& call, Side from, Side to) {
   if (data.empty()) co_return call.answer(0);
   if (to.proxy != nullptr) co_await give_to_proxy(call, to, data, is_from_real_file);
   if (to.proxy == nullptr) co_await give_to_real(call, to, data);
-  if (call.result() <= 0) co_return;
+  const long result = call.result();
+  if (result < std::ssize(data) && !from.offset && !is_from_real_file && call.number() != SYS_tee) {
+    if (from.proxy != nullptr) co_await put_back(call, from.proxy, data.substr(std::max(result, 0L)));
+    if (from.proxy == nullptr && to.is_file())
+      call.self.add_notice(
+          {"a program's splice could not write to a far file, and the bytes that it took are lost"});
+    call.answer(result);
+  }
+  if (result <= 0) co_return;
   move_offset(call, from);
   move_offset(call, to);
   if (is_from_real_file && !from.offset)
@@ -232,6 +251,7 @@ Task splice(Syscall& call) {
   if (from.type == S_IFIFO && call.process.services().pid_files.behind(call.tracee.tid(), from.fd) != nullptr)
     co_return call.fail(EINVAL);
   if (from.proxy == nullptr && to.proxy == nullptr) co_return;
+  if (call.number() == SYS_copy_file_range && !can_copy_range(call, from, to)) co_return;
   for (Side* side : {&from, &to}) {
     side->flags = procfs::flags_of(call.tracee.tid(), side->fd);
     if (side->offset_at != 0) side->offset = call.tracee.load<off_t>(side->offset_at);

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 
 #include "native/calls/calls.h"
+#include "native/process/news_table.h"
 #include "native/process/process.h"
 
 namespace vproc::native::calls {
@@ -34,7 +35,7 @@ Task claim_stream(Syscall& call) {
   const int command = call.int_arg(1);
   const auto lock = call.tracee.load<struct flock>(call.arg(2));
   if ((command != F_SETLK && command != F_SETLKW) || !lock || lock->l_type != F_WRLCK || lock->l_start != 0 ||
-      !call.process.services().shared_paths() || call.process.traits.has_own_filter)
+      call.process.traits.has_own_filter)
     co_return;
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
   if (proxy == nullptr) co_return;
@@ -50,10 +51,15 @@ Task claim_stream(Syscall& call) {
   if (held) co_return co_await await_other_machine(call, sought);
   co_await call.run();
   locked.push_back(stream);
+  if (!call.process.traits.watches_status && !call.process.traits.filters.closes)
+    co_await inject_closes_filter(call);
 }
 
 // A move does not wait for a silent client, and so ends the wait for the output.
 Task release_streams(Syscall& call) {
+  const NewsRule::Role role = news_rule(call.number(), call.int_arg(1)).role;
+  if (role != NewsRule::Role::locks && role != NewsRule::Role::closes && call.number() != SYS_close_range)
+    co_return;
   if (!call.is_answered()) co_await call.run();
   const std::vector<Stream> locked = call.process.locked_streams;
   for (const Stream& stream : locked) {

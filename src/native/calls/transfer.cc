@@ -103,17 +103,36 @@ void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   call.answer(std::ssize(data));
 }
 
+Task deliver(Syscall& call, std::shared_ptr<Proxy> proxy, Buffers buffers, std::string data) {
+  if (buffers.scatter(data)) co_return call.answer(std::ssize(data));
+  co_await put_back(call, proxy, std::move(data));
+  call.fail(EFAULT);
+}
+
 // Unless it answers the call, no loan of that pipe is left.
 Task read_borrowed(Syscall& call, std::shared_ptr<Proxy> proxy, Buffers buffers) {
   Inflow& inflow = call.process.services().inflow;
   while (!call.thread.io && inflow.serves(*proxy, call.self.key())) {
     const std::string data = inflow.take(buffers.size());
-    if (!data.empty()) co_return call.answer(buffers.scatter(data) ? std::ssize(data) : -EFAULT);
-    if (call.process.is_held() || (procfs::flags_of(call.tracee.tid(), call.int_arg(0)) & O_NONBLOCK) != 0)
+    if (!data.empty()) co_return co_await deliver(call, proxy, buffers, data);
+    if (call.process.is_held_back() ||
+        (procfs::flags_of(call.tracee.tid(), call.int_arg(0)) & O_NONBLOCK) != 0)
       break;
     co_await call.changed();
   }
   inflow.close(*proxy);
+}
+
+// A pipe may hold more than one request carries, and a read takes all that is there.
+Task read_on(Syscall& call, Stream pipe, std::size_t wanted, std::string& data) {
+  if (wanted <= largest_request) co_return;
+  call.may_set_aside = false;  // What it has read would be lost.
+  for (std::size_t last = data.size(); last != 0 && data.size() < wanted;) {
+    IoResult more;
+    co_await call.perform(Io::read(pipe, wanted - data.size()).without_waiting(), false, more);
+    data += more.data;
+    last = more.data.size();
+  }
 }
 
 // Whatever makes us look at real descriptors has all numbers watched.
@@ -293,9 +312,7 @@ Task fetch_file(Syscall& call, std::shared_ptr<Proxy> proxy) {
 }
 
 bool is_on_signalfd(const Syscall& call) {
-  return call.process.traits.uses_signalfd &&
-         procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0))) ==
-             "anon_inode:[signalfd]";
+  return call.process.traits.uses_signalfd && procfs::is_signalfd(call.tracee.tid(), call.int_arg(0));
 }
 
 Task read_signals(Syscall& call) {
@@ -368,9 +385,13 @@ Task read(Syscall& call) {
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   const Stream& stream = proxy->stream();
-  if (stream->kind() == Description::Kind::withheld && only_looks_for_key(call, buffers.size()))
+  if (RemoteStreams::may_be_list(stream) && only_looks_for_key(call, buffers.size())) {
+    call.self.note_key_look();
     co_return call.fail(EINTR);
+  }
   if (claimed.size != 0) co_return co_await read_range(call, stream, buffers, claimed, /*is_claimed=*/true);
+  if (!proxy->undelivered->empty() && !call.thread.io)
+    co_return co_await deliver(call, proxy, buffers, take_undelivered(*proxy, buffers.size()));
   co_await read_borrowed(call, proxy, buffers);
   if (call.is_answered()) co_return;
   const bool is_clients = stream->kind() == Description::Kind::client;
@@ -387,8 +408,28 @@ Task read(Syscall& call) {
                           stream->is_terminal(), result);
   }
   if (result.error != 0) co_return call.answer(failure(result.error, stream));
+  if (stream->kind() == Description::Kind::pipe) co_await read_on(call, stream, buffers.size(), result.data);
   call.process.services().inflow.note_read(proxy, call.self.key(), buffers.size(), result.data.size());
-  call.answer(buffers.scatter(result.data) ? std::ssize(result.data) : -EFAULT);
+  co_await deliver(call, proxy, buffers, std::move(result.data));
+}
+
+std::string take_undelivered(Proxy& proxy, std::size_t limit) {
+  std::string data = proxy.undelivered->substr(0, limit);
+  proxy.undelivered->erase(0, limit);
+  return data;
+}
+
+Task put_back(Syscall& call, std::shared_ptr<Proxy> proxy, std::string data) {
+  if (data.empty()) co_return;
+  if (RemoteStreams::type_of(proxy->stream()) != S_IFREG) {
+    proxy->undelivered->insert(0, data);
+    call.process.undelivered.insert(proxy->undelivered);
+    co_return;
+  }
+  call.may_set_aside = false;
+  IoResult moved;
+  do co_await call.perform(Io::seek(proxy->stream(), -std::ssize(data), SEEK_CUR), false, moved);
+  while (moved.error == EINTR);
 }
 
 Task write(Syscall& call) {
@@ -495,14 +536,15 @@ Task write_file_at(Syscall& call, Stream file, Registers asked) {
 // FIONREAD. It waits only for input that has been lent to another node.
 Task count_input(Syscall& call) {
   const auto proxy = proxy_in(call);
-  if (proxy == nullptr || !proxy->stream()->is_readable()) co_return;
-  if (RemoteStreams::type_of(proxy->stream()) == S_IFREG)
-    co_return co_await count_rest_of_file(call, proxy->stream());
+  if (proxy == nullptr) co_return;
+  const std::uint32_t type = RemoteStreams::type_of(proxy->stream());
+  if (!proxy->stream()->is_readable() && type != S_IFIFO) co_return;
+  if (type == S_IFREG) co_return co_await count_rest_of_file(call, proxy->stream());
   call.process.services().inflow.close(*proxy);
   IoResult result;
   co_await call.perform(Io::count_input(proxy->stream()), false, result);
   if (result.error != 0) co_return call.answer(result.error == EINTR ? restart_always : -result.error);
-  call.answer_with(call.arg(2), static_cast<int>(result.count));
+  call.answer_with(call.arg(2), static_cast<int>(result.count + proxy->undelivered->size()));
 }
 
 // A program that was promised more room than a stream has could wait for ever.

@@ -22,7 +22,7 @@ constexpr Duration signals_patience = 100ms;  // The call is then made again, wh
 Task wait_while(Syscall& call, const std::function<bool()>& is_awaited) {
   const Timers& timers = call.process.services().timers;
   for (const Instant until = timers.now() + signals_patience;
-       is_awaited() && !call.process.is_held() && timers.now() < until;) {
+       is_awaited() && !call.process.is_held_back() && timers.now() < until;) {
     call.process.wake_within(until - timers.now());
     co_await call.changed();
   }
@@ -82,6 +82,14 @@ void execute_placeholder(Syscall& call, const std::string& wanted) {
   call.rewritten.set_arg(0, call.stash(std::to_array(_PATH_BSHELL)));
 }
 
+// Marks spare the daemon most questions, but it must hear of each change.
+bool is_unnoted_change(const Services& services, const files::Reached& reached, Kind kind) {
+  return kind == Kind::change && !services.is_on_jobs_model && services.places && reached.ends_on_own_disk &&
+         likeness::is_compared(reached.path, *services.places) &&
+         !likeness::is_kept_by_each_machine(reached.path) &&
+         !services.file_comparisons.has_noted_change(reached.path);
+}
+
 bool is_servers_in_doubt(const Services& services, const files::Reached& reached) {
   return !reached.ends_on_own_disk && !services.file_comparisons.is_in_served_folder(reached.path) &&
          likeness::is_compared(reached.path, *services.places);
@@ -109,6 +117,7 @@ likeness::FileUse use_of(const Services& services, bridge::Key process, const fi
 bool is_known_alike(const Services& services, bridge::Key process, const files::Route& route,
                     const files::Reached& reached, Kind kind) {
   if (services.is_on_jobs_model || !services.places) return true;
+  if (is_unnoted_change(services, reached, kind)) return false;
   const bool is_in_tmpdir =
       reached.own_steps.size() == 1 && services.shared_paths()->tmpdir().has(reached.path);
   if ((is_in_tmpdir && !reached.lacks_interpreter) ||
@@ -119,11 +128,19 @@ bool is_known_alike(const Services& services, bridge::Key process, const files::
          !may_differ(ties::normal_path(use.path), *services.places);
 }
 
+Task go_to_local_place(Syscall& call, std::string path) {
+  if (call.number() == SYS_execve && call.process.lineage.loan) co_return execute_placeholder(call, path);
+  call.self.note(NeedsHome{});
+  co_await await_departure(call);
+}
+
 Task compare_file(Syscall& call, files::Route route, std::size_t index, Kind kind) {
   const Services& services = call.process.services();
   const files::Reached& reached = call.reached.at(index);
   const bool runs = route.aim == files::Route::Aim::run;
   if (runs) call.process.lineage.missing_program.clear();
+  if (is_unnoted_change(services, reached, kind))
+    call.process.services().file_comparisons.note_change(call.self.key(), reached.path);
   if (!services.own_mounts.empty() || is_known_alike(services, call.self.key(), route, reached, kind) ||
       call.process.traits.is_in_pid_namespace || !has_jobs_mounts(call.process, call.tracee.tid()))
     co_return;

@@ -141,10 +141,11 @@ class Watches {
     for (Watch& watch : watches_) {
       if (!watch.io) continue;
       const auto answer = call_.process.services().streams.poll(watch.io, call_.self);
-      if (answer && answer->error == 0 && answer->count == 1 && is_own_side_of_pipe(watch))
+      const bool has_bytes = watch.direction == Direction::in && !watch.proxy->undelivered->empty();
+      if (answer && !has_bytes && answer->error == 0 && answer->count == 1 && is_own_side_of_pipe(watch))
         call_.process.services().proxies.hang_up(*watch.proxy);
       if (answer || watch.io.is_stalled()) {
-        watch.proxy->show_ready(watch.direction, answer && answer->error != EAGAIN);
+        watch.proxy->show_ready(watch.direction, has_bytes || (answer && answer->error != EAGAIN));
       } else {
         done = false;
       }

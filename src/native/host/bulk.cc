@@ -114,7 +114,8 @@ void JobAgent::allow(bridge::WantAllowance wish, bool is_usable) {
   granted.has_had_allowance |= bytes != 0;
   if (bytes != 0)
     may_write_behind_ = std::min(may_write_behind_ + bytes + most_overdrawn, most_written_behind);
-  link_->send(bridge::Allowance{wish.stream, bytes, wish.check});
+  link_->send(
+      bridge::Allowance{wish.stream, bytes, wish.check, services_->streams.is_credit_exact(granted.stream)});
 }
 
 void JobAgent::on(const bridge::Borrow& wish) {
@@ -152,6 +153,13 @@ void JobAgent::find_pipe_users(bridge::FindPipeUsers question, Look found) {
   question.id = services_->new_key();
   looks_[question.id] = std::move(found);
   link_->send(question);
+}
+
+bool JobAgent::has_parent_among(const std::vector<bridge::Key>& programs) const {
+  return std::ranges::any_of(programs, [this](bridge::Key key) {
+    const StandIn* program = find(key);
+    return program != nullptr && Kernel::has_living_children(program->vproc());
+  });
 }
 
 void JobAgent::on(const bridge::PipeUsers& users) {

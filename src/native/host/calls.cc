@@ -9,7 +9,6 @@
 namespace vproc::stand_in {
 namespace {
 
-constexpr Duration drain_patience = 20s;
 constexpr int most_commands_beside_needs = 16;
 
 // A process names any group but its own by number, and never a session or the cluster. A pidfd names a
@@ -34,6 +33,7 @@ SignalInfo as_seen(const SignalInfo& info) {
           .uid = info.uid,
           .child = info.child,
           .value = info.value,
+          .form = info.form,
           .user_ticks = info.user_ticks,
           .system_ticks = info.system_ticks};
 }
@@ -188,35 +188,28 @@ bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   if (visit_ != nullptr && visit_->is_under_way) return {};
   const Stream stream = agent_->stream(visit.stream);
   const bool is_pipe = stream != nullptr && stream->kind() == Description::Kind::pipe;
+  const NodeId home = is_pipe ? Streams::home_of_pipe(stream) : Streams::home_of_file(stream);
+  if (visit_ != nullptr && visit_->to != home)
+    visit_ = nullptr;  // A sealed node refuses once the file has left.
   if (is_pipe && visit_ != nullptr && visit_->refusal) refusal_of_pipes_ = visit_->refusal;
   if (visit_ != nullptr && visit_->refusal) return {std::exchange(visit_, nullptr)->refusal};
   if (is_pipe && refusal_of_pipes_) return {refusal_of_pipes_};
   if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
-  const NodeId home = is_pipe ? Streams::home_of_pipe(stream) : Streams::home_of_file(stream);
   if (home == no_node) return {"that node has failed"};
-  // A node that is being drained takes no process, so the file must come here.
-  if (visit.takes_descriptor && home != self_->node() && services_->node.roster().is_draining(home)) {
-    const Instant now = services_->node.timers().now();
-    awaits_drain_until_ = awaits_drain_until_.value_or(now + drain_patience);
-    services_->streams.summon(stream);
-    if (now < *awaits_drain_until_) return {};
-  }
-  awaits_drain_until_.reset();
   if (home == self_->node()) {
+    if (visit.takes_descriptor && !services_->streams.may_take_input(*self_, stream)) return {};
     std::optional<LateLoan> loan = LateLoan{};
     if (visit.takes_descriptor) loan = services_->streams.lend_late(self_->job().id, stream);
     if (!loan) return {};
     if (visit.takes_descriptor && stream->is_counted_everywhere())
       note_use_of(stream);  // We will see no more of it.
-    return {"the descriptor came here only after it had started", loan->descriptor, loan->is_far_log};
+    return {"the descriptor came here only after it had started", loan->descriptor, loan->is_far_log, true};
   }
-  visit_ = std::make_shared<Visit>(Visit{.is_under_way = true});
-  services_->node.kernel().migrate(self_->job().uid, self_->pid(), home,
-                                   [trip = visit_](const MoveResult& result) {
-                                     trip->is_under_way = false;
-                                     if (!result && !is_retryable(result.error().error))
-                                       trip->refusal = result.error().reason;
-                                   });
+  visit_ = std::make_shared<Visit>(Visit{.is_under_way = true, .to = home});
+  services_->node.kernel().send_to_thing(self_->pid(), home, [trip = visit_](const MoveResult& result) {
+    trip->is_under_way = false;
+    if (!result && !is_retryable(result.error().error)) trip->refusal = result.error().reason;
+  });
   return {};
 }
 
@@ -242,7 +235,7 @@ void StandIn::start_call(const bridge::Call& call) {
   namespace calls = bridge::call;
   Vproc& self = *self_;
   std::visit(Overloaded{[&](const calls::Kill& kill) {
-                          self.kill(as_named_by(self, kill.target), kill.signal, kill.value);
+                          self.kill(as_named_by(self, kill.target), kill.signal, kill.value, kill.form);
                         },
                         [&](const calls::SetGroup& change) { self.setpgid(change.pid, change.pgid); },
                         [&](const calls::SetSession&) { self.setsid(); },
@@ -265,7 +258,11 @@ void StandIn::act(bridge::BecomeShell shell) {
     return agent_->reject("an impossible shell");
   std::vector<Stream> streams;
   streams.reserve(shell.streams.size());
-  for (const bridge::StreamKey key : shell.streams) streams.push_back(agent_->stream(key));
+  for (const bridge::StreamKey key : shell.streams) {
+    streams.push_back(key >= bridge::first_null_key
+                          ? services_->streams.null(static_cast<int>(key - bridge::first_null_key))
+                          : agent_->stream(key));
+  }
   std::erase_if(shell.program.limits, [](const ResourceLimit& limit) {
     return limit.resource < 0 || limit.resource >= RLIM_NLIMITS;
   });

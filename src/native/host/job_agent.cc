@@ -100,7 +100,8 @@ bridge::Grant JobAgent::grant(const Stream& stream) {
           stream->is_writable(),
           stream->is_terminal(),
           services_->streams.type_of(stream),
-          std::string(is_stateless_device(path) ? path : "")};
+          std::string(is_stateless_device(path) ? path : ""),
+          Streams::may_be_list(stream)};
 }
 
 Stream JobAgent::stream(bridge::StreamKey key) const {
@@ -155,10 +156,6 @@ bridge::OfferPipe::Answer JobAgent::on(const bridge::OfferPipe& offer) {
   if (pipe == nullptr) return {};
   services_->streams.put_in_kernel(job(), pipe, [&] { return std::move(ends); });
   return {services_->streams.kernel_descriptor(job(), pipe)};
-}
-
-bridge::OpenNull::Answer JobAgent::on(const bridge::OpenNull& question) {
-  return grant(services_->streams.null(question.flags));
 }
 
 bridge::OpenTerminal::Answer JobAgent::on(const bridge::OpenTerminal& /*question*/) {
@@ -259,7 +256,9 @@ void JobAgent::on(const bridge::TerminalSignal& message) {
   const RequestId id{std::uint64_t{3} << 62 | std::hash<std::string>{}(name), 1};
   const Kill kill{{kind, {message.target.id.number}},
                   {.signal = message.signal, .uid = link_->job().uid},
-                  message.signal == SIGHUP};
+                  message.signal == SIGHUP,
+                  /*begun_in=*/0,
+                  link_->job().id};
   services_->node.kernel().kill(id, kill,
                                 [counted = terminal_signals_, weak = link_->weak_from_this()](Result<>) {
                                   if (const auto link = weak.lock()) link->send(bridge::TerminalSignalled{});

@@ -59,6 +59,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   using Look = std::function<void(const bridge::PipeUsers&)>;
   void find_pipe_users(bridge::FindPipeUsers question, Look found);
   void on(const bridge::PipeUsers& users);
+  bool has_parent_among(const std::vector<bridge::Key>& programs) const;
   void describe_log(std::uint64_t inode, const FileCallback<OpenFileStatus>& done);
   void on(const bridge::LogDescribed& answer);
   void recall_outputs(std::function<void()> done);
@@ -79,7 +80,6 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
   bridge::OpenTerminal::Answer on(const bridge::OpenTerminal& question);
-  bridge::OpenNull::Answer on(const bridge::OpenNull& question);
   bridge::ListHomes::Answer on(const bridge::ListHomes& question);
   bridge::FindFile::Answer on(const bridge::FindFile& question);
   bridge::AdoptFile::Answer on(const bridge::AdoptFile& question);

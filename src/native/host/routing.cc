@@ -73,6 +73,8 @@ void route(Services& services) {
       link.send(bridge::Answered{encode(agent ? answer(*agent, message) : typename Message::Answer{})});
     } else if (agent != nullptr) {
       handle(*agent, std::move(message));
+    } else if constexpr (std::is_same_v<Message, bridge::Probe>) {  // A shell may hand its pidfd on later.
+      link.send(bridge::Probed{message.id, message.pid, bridge::Probed::State::unknown});
     }
   }));
 }
@@ -103,13 +105,13 @@ void route_pages(Services& services) {
 
 void route_messages(Services& services) {
   namespace b = bridge;
-  route_all<b::GiveBack, b::OfferPipe, b::OpenNull, b::OpenTerminal, b::ListHomes, b::FindFile, b::AdoptFile,
-            b::AdoptPipe, b::TerminalSignal, b::NoteLock, b::OffsetMoved, b::SeekKeeper, b::PollIo, b::DropIo,
-            b::Facts, b::Metered, b::Stays, b::Weighed, b::Executed, b::Compare, b::CompareFile, b::WantMarks,
-            b::Mounted, b::ProbeLock, b::SetHandling, b::SetChildFlags, b::SetParentDeathSignal,
-            b::NoteDisturbance, b::NoteFifo, b::AddNotice, b::SetUser, b::Note, b::TookSignal, b::TakeSignal,
-            b::Raise, b::Identify, b::Fork, b::Wait, b::VisitHome, b::FetchFile, b::WhichEnded, b::Probe,
-            b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Halted, b::Finished, b::MoveReply,
+  route_all<b::GiveBack, b::OfferPipe, b::OpenTerminal, b::ListHomes, b::FindFile, b::AdoptFile, b::AdoptPipe,
+            b::TerminalSignal, b::NoteLock, b::OffsetMoved, b::SeekKeeper, b::PollIo, b::DropIo, b::Facts,
+            b::Metered, b::Stays, b::Weighed, b::Executed, b::Compare, b::CompareFile, b::ChangesFile,
+            b::WantMarks, b::Mounted, b::ProbeLock, b::SetHandling, b::SetChildFlags, b::SetParentDeathSignal,
+            b::NoteDisturbance, b::NoteKeyLook, b::NoteFifo, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
+            b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::VisitHome, b::FetchFile, b::WhichEnded,
+            b::Probe, b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Halted, b::Finished, b::MoveReply,
             b::WantAllowance, b::WroteBehind, b::WroteAstray, b::Borrow, b::ReadBorrowed, b::PipeUsers,
             b::LogDescribed, b::WantChunk, b::Chunk, b::NameFile, b::Copied, b::CouldNotStart, b::Taping,
             b::OutputsRecalled>(services);
@@ -124,18 +126,15 @@ void route_messages(Services& services) {
     found->second->is_without_pipes = true;
     return true;
   };
-  const auto find_users = [&services](bool of_opening) {
-    return services.lifetime.guard(
-        [&services, of_opening](JobId job, int descriptor, const StreamHooks::PipeUsers& found) {
-          const auto agent = services.jobs.find(job);
-          if (agent == services.jobs.end()) return found(false, false);
-          agent->second->find_pipe_users(
-              {.descriptor = descriptor, .is_about_opening = of_opening},
-              [found](const b::PipeUsers& users) { found(users.has_reader, users.has_writer); });
+  services.streams.hooks().find_pipe_users = services.lifetime.guard(
+      [&services](JobId job, int descriptor, const std::function<void(StreamHooks::PipeUsers)>& found) {
+        const auto agent = services.jobs.find(job);
+        if (agent == services.jobs.end()) return found({});
+        JobAgent& asked = *agent->second;
+        asked.find_pipe_users({.descriptor = descriptor}, [found, &asked](const b::PipeUsers& users) {
+          found({users.has_reader, users.has_writer, asked.has_parent_among(users.readers)});
         });
-  };
-  services.streams.hooks().find_pipe_users = find_users(false);
-  services.streams.hooks().find_users_of_opening = find_users(true);
+      });
   services.streams.hooks().if_leavers_have_ended =
       services.lifetime.guard([&services](JobId job, const std::function<void()>& then) {
         const auto agent = services.jobs.find(job);
@@ -179,6 +178,14 @@ void route_messages(Services& services) {
         ask(job, descriptors, &has_agent);
         return has_agent;
       };
+  const std::function<void(JobId)> spread = services.lifetime.guard([&services](JobId job) {
+    if (!services.unspread_jobs.remove(job)) return;
+    const auto agent = services.jobs.find(job);
+    if (agent != services.jobs.end()) agent->second->link().send(b::Spread{});
+  });
+  services.streams.hooks().file_leaving = spread;
+  add_listener(services.node.kernel().hooks().leaving,
+               [spread](const Vproc& process, Incarnation) { spread(process.job().id); });
   services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
     if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();
   }));

@@ -6,6 +6,7 @@
 #include "base/lifetime.h"
 #include "native/bridge/messages.h"
 #include "native/host/pages.h"
+#include "native/host/unspread_jobs.h"
 #include "native/native_host.h"
 
 namespace vproc::stand_in {
@@ -37,6 +38,7 @@ struct Services {
   std::vector<HostPort> reconnects;
   std::string cluster;
   ChunkQueues chunks;
+  UnspreadJobs unspread_jobs;
 
   absl::flat_hash_map<JobId, JobAgent*> jobs;           // Those whose agents are not lost.
   absl::flat_hash_map<const Vproc*, StandIn*> started;  // Those that an agent knows of.

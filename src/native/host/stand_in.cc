@@ -32,7 +32,7 @@ bridge::SignalHandling handling_of(const Vproc& self) {
 std::size_t size_of(const bridge::Origin& origin) {
   const auto* launch = std::get_if<bridge::Launch>(&origin);
   if (launch == nullptr) return std::get<std::string>(origin).size();
-  std::size_t bytes = 0;
+  std::size_t bytes = launch->script.or_blank().text.size();
   for (const auto* strings : {&launch->arguments, &launch->environment}) {
     for (const std::string& string : *strings) bytes += sizeof string + string.size();
   }
@@ -153,11 +153,13 @@ void StandIn::send_start(Image image) {
   }
   start.alarm = Kernel::exchange_alarm(*self_, std::nullopt);
   if (start.alarm) start.alarm->shift(-services_->node.timers().now().time_since_epoch());
+  start.has_spread = !services_->unspread_jobs.contains(self_->job().id);
   start.places = services_->places;
   start.may_copy_ahead = services_->may_copy_ahead;
   start.has_way_back = services_->node.room().has_way_back(*self_);
   start.uses_job_control = Kernel::uses_job_control(*self_);
   start.is_tenant = Kernel::tenancy_of(*self_) != nullptr;
+  if (start.is_tenant) start.counted = Kernel::tenancy_of(*self_)->counted.or_blank();
   for (const Stream& stream : image.streams)
     start.streams.emplace_back(agent_->grant(stream),
                                in_use.contains(stream) ? bridge::Loan{} : agent_->lend(stream));
@@ -607,6 +609,11 @@ void StandIn::on(const bridge::CompareFile& question) {
         likeness->comparer().served_folder_of(user->job().id, ties::normal_path(question.use.path))});
   };
   likeness->comparer().compare(*self_, likeness::Question::about(question.use), answer);
+}
+
+void StandIn::on(const bridge::ChangesFile& change) {
+  if (likeness::Likeness* likeness = services_->hooks.likeness)
+    likeness->comparer().note_change(self_->job().id, change.path.substr(0, PATH_MAX));
 }
 
 void StandIn::on(const bridge::WantMarks& question) {

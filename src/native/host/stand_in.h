@@ -77,6 +77,7 @@ class StandIn final : public Pproc {
   void on(bridge::Note note);
   void on(const bridge::Compare& question);
   void on(const bridge::CompareFile& question);
+  void on(const bridge::ChangesFile& change);
   void on(const bridge::WantMarks& question);
   void on(const bridge::Halted& halted);
   void on(const bridge::Finished& finished);
@@ -88,6 +89,7 @@ class StandIn final : public Pproc {
   void act(const bridge::SetChildFlags& flags);
   void act(const bridge::SetParentDeathSignal& change);
   void act(const bridge::NoteDisturbance& /*news*/) { self_->note_disturbance(); }
+  void act(const bridge::NoteKeyLook& /*news*/) { services_->node.kernel().note_key_look(*self_); }
   void act(const bridge::NoteFifo& news) { Kernel::note_fifo(*self_, news.path, news.is_made); }
   void act(const bridge::SetUser& change) { self_->set_user(change.user); }
   void act(const bridge::TookSignal& taken);
@@ -191,11 +193,12 @@ class StandIn final : public Pproc {
   // A move that bridge::VisitHome began. Its refusal is kept until the agent next asks.
   struct Visit {
     bool is_under_way = false;
+    NodeId to = no_node;
     std::optional<std::string> refusal;
   };
   std::shared_ptr<Visit> visit_;
   std::optional<std::string> refusal_of_pipes_;  // Remembered, since a program may lock one for each line.
-  std::optional<Instant> awaits_drain_until_;    // Of the node that it must visit.
+
   bool is_move_forced_ = false;
   std::string obstacle_, last_refusal_;  // For listings.
   bool has_last_debt_ = false;

@@ -3,20 +3,28 @@
 namespace vproc::native {
 namespace {
 
-constexpr std::uint8_t format_version = 11;
+constexpr std::uint8_t format_version = 12;
 
 std::unique_ptr<Blueprint> unstarted(Program program) {
   auto blueprint = std::make_unique<Blueprint>();
   blueprint->traits.command = bridge::command_line(program.arguments);
   blueprint->descriptors = describe(program.descriptors, blueprint->streams);
+  if (program.script) {  // Linux would have named the process after it.
+    constexpr std::size_t longest_name = 15;
+    const std::string& path = program.script->paths.at(0);
+    blueprint->name = path.substr(path.rfind('/') + 1, longest_name) + '\n';
+  }
+  blueprint->accounts.script = std::move(program.script);
   blueprint->setting = {.path = std::move(program.path),
                         .arguments = std::move(program.arguments),
                         .environment = std::move(program.environment),
                         .directory = std::move(program.directory),
                         .umask = program.umask,
                         .limits = std::move(program.limits),
-                        .niceness = program.niceness,
-                        .scheduling = decode<Scheduling>(program.scheduling).value_or(Scheduling())};
+                        .niceness = program.niceness};
+  decode<Inheritance>(program.scheduling)
+      .value_or(Inheritance())
+      .give_to(blueprint->setting, blueprint->traits);
   return blueprint;
 }
 
@@ -31,6 +39,29 @@ SignalMask fatal_signals_of(const Snapshot& snapshot) {
 }
 
 }  // namespace
+
+std::string Inheritance::of(const Setting& setting, const Traits& traits) {
+  Inheritance passed{setting.scheduling, setting.in_proc, setting.refuses_huge_pages, traits.choices};
+  // The daemon's idle class lasts only while the program yields to a need here.
+  if (passed.scheduling.policy == SCHED_IDLE && !traits.choices.has_class)
+    passed.scheduling.policy = SCHED_OTHER;
+  if (!traits.choices.options.empty() && traits.pins.contains(PinScope::lineage))
+    passed.pin = traits.pins.at(PinScope::lineage);
+  passed.hints = {.semaphore = traits.hints.semaphore, .packets = traits.hints.packets};
+  passed.uses_signalfd = traits.uses_signalfd;
+  std::string bytes = encode(passed);
+  return bytes == encode(Inheritance()) ? "" : bytes;
+}
+
+void Inheritance::give_to(Setting& setting, Traits& traits) && {
+  setting.scheduling = std::move(scheduling);
+  setting.in_proc = std::move(in_proc);
+  setting.refuses_huge_pages = refuses_huge_pages;
+  traits.choices = std::move(choices);
+  if (!pin.empty()) traits.pins[PinScope::lineage] = std::move(pin);
+  traits.hints = hints;
+  traits.uses_signalfd = uses_signalfd;
+}
 
 bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threads) const {
   bridge::Image image;

@@ -32,12 +32,6 @@ struct Raw {
   }
 };
 
-struct MemoryPolicy {
-  static constexpr std::uint64_t most_nodes = 1024;  // As in Linux.
-  int mode = 0;
-  std::array<std::uint64_t, most_nodes / 64> nodes{};
-};
-
 struct ThreadImage {
   std::uint32_t id = 0;
   std::string name;
@@ -90,6 +84,22 @@ struct Snapshot {
   std::vector<PosixTimer> posix_timers;
   TimerFiles timer_files;
   std::vector<ThreadImage> threads;
+};
+
+// What a managed shell passes on unread, in Program::scheduling, from the real program that it has replaced
+// to those that it starts. These are the parts of a move's record that the shell has no field for.
+struct Inheritance {
+  Scheduling scheduling;
+  std::map<std::string, std::string> in_proc;
+  bool refuses_huge_pages = false;
+  Choices choices;
+  std::string pin;  // For the lineage.
+  MoveHints hints;
+  bool uses_signalfd = false;
+
+  static std::string of(const Setting& setting,
+                        const Traits& traits);  // Empty if there is nothing to pass on.
+  void give_to(Setting& setting, Traits& traits) &&;
 };
 
 struct Blueprint {

@@ -34,7 +34,8 @@ struct Held {
   bool is_seen = false;  // Otherwise the look failed, and the rest means nothing.
   bool may_go_along = false;
   bool may_be_cut = false;
-  Stream stream;  // Whose home is here, and shares it.
+  bool is_in_the_way = false;  // Of a move without which a call would fail. Another such call brings it back.
+  Stream stream;               // Whose home is here, and shares it.
 
   int fd() const { return numbers.front(); }
   bool is_pipe() const { return inode.type == S_IFIFO && !name.starts_with('/'); }
@@ -43,10 +44,15 @@ struct Held {
     return inode.type == S_IFIFO || (may_go_along && !EventFile::is_named(name));
   }
   bool is_deleted() const { return mounts::is_removed(name); }
+  // A JVM keeps looking at these. On Linux too, one that is open goes on describing the cgroup that was left.
+  bool is_reading_cgroup() const {
+    return name.starts_with("/sys/fs/cgroup/") && (flags & (O_ACCMODE | O_PATH)) == O_RDONLY;
+  }
   // Elsewhere it can only be read, written and sought in, which is all that is asked of a redirection.
   bool may_be_left_behind() const {
     const bool may_get_name = (flags & O_TMPFILE) == O_TMPFILE;
-    return fd() <= STDERR_FILENO || ((flags & O_ACCMODE) == O_WRONLY && !may_get_name);
+    return fd() <= STDERR_FILENO || (is_in_the_way && is_deleted()) || is_reading_cgroup() ||
+           ((flags & O_ACCMODE) == O_WRONLY && !may_get_name);
   }
 };
 
@@ -106,7 +112,8 @@ std::string obstacle_in(const Held& held) {
     case S_IFREG:
       if (held.is_deleted() && !held.may_be_left_behind())
         return fmt::format("it holds the removed file {}", held.name);
-      if (is_reading_kernel_setting(held) || (!is_kernels && !held.name.starts_with("/sys/"))) return {};
+      if (is_reading_kernel_setting(held) || held.is_reading_cgroup()) return {};
+      if (!is_kernels && !held.name.starts_with("/sys/")) return {};
       break;
     case S_IFDIR:
       if (!is_kernels && !held.is_deleted()) return {};
@@ -117,6 +124,10 @@ std::string obstacle_in(const Held& held) {
     default: break;
   }
   return fmt::format("it holds {} (descriptor {})", held.name, held.fd());
+}
+
+std::string joins_to_another(const Held& socket) {
+  return fmt::format("it holds a socket (descriptor {}) that joins it to another process", socket.fd());
 }
 
 // Whether it is of a kind that the destination can make again, if no other process has it.
@@ -152,24 +163,51 @@ class Capture {
     for (const int fd : *numbers) list(fd);
   }
 
-  DescriptorImage take(const std::set<int>& cuttable, const Identifier& files, std::vector<Stream>& streams) {
+  DescriptorImage take(const std::set<int>& cuttable, const Identifier& files, const MachinesData& data,
+                       const CloseWatchers::Inodes& watched, std::vector<Stream>& streams) {
+    watched_ = watched;
     if (std::ranges::count_if(held_, [](const Held& held) { return held.inode.type == S_IFSOCK; }) >
         most_sockets)
       throw Refusal(fmt::format("it holds more than {} sockets", most_sockets));
     // A program that has only just been executed is started afresh, with none of a copy's making.
     for (Held& held : held_) {
+      held.is_in_the_way = process_.must_go_home;
       held.may_be_cut = cuttable.contains(held.fd());
       held.may_go_along = !has_just_executed_ && may_go_along(process_, held);
     }
     find_homes();
     find_sharers();
     for (const Held& held : held_) {
-      DescriptorImage::Open open{source_of(held), held.numbers};
+      const bool is_copied = data.takes_along(held.name, held.inode.number) && !held.is_locked &&
+                             (held.flags & (O_ACCMODE | O_PATH)) == O_RDONLY;
+      DescriptorImage::Open open{is_copied ? opening_of_copy(held, "/memfd:" + held.name) : source_of(held),
+                                 held.numbers};
       if (std::holds_alternative<FileAtPath>(open.source)) open.identity = identity_of(held, files);
+      if (open.identity && held.inode.type == S_IFDIR) open.first_opening = first_opening_of(held);
       image_.opens.push_back(std::move(open));
     }
     streams = std::move(streams_);
     return std::move(image_);
+  }
+
+  // Of a process that is running. It changes nothing, and looks only at what a stop could disturb a wait on.
+  std::string obstacle_in_sight() {
+    const bool may_cut = !process_.self().cuttable().empty() || process_.cut_connections.were_cut();
+    bool has_pair = false;
+    for (Held& held : held_) {
+      const bool is_socket = held.inode.type == S_IFSOCK;
+      if ((!is_socket && held.inode.type != S_IFCHR) || services_.proxies.find(held.inode) != nullptr ||
+          services_.lent_outputs.stream_behind(pid_, held.fd()) != nullptr)
+        continue;
+      if (is_socket && (process_.connecting_socket || may_cut)) continue;
+      held.may_go_along = is_socket && may_go_along(process_, held);
+      has_pair |= held.may_go_along;
+      if (!held.may_go_along && !obstacle_in(held).empty()) return obstacle_in(held);
+    }
+    if (has_pair) find_sharers();
+    const auto joined =
+        std::ranges::find_if(held_, [](const Held& held) { return held.may_go_along && held.is_shared; });
+    return joined != held_.end() ? joins_to_another(*joined) : "";
   }
 
   Descriptors adopt_all() {
@@ -185,10 +223,14 @@ class Capture {
  private:
   Stream stream_for(Held& held) {
     refuse_path_only(held);
-    if (const auto proxy = services_.proxies.find(held.inode)) return proxy->stream();
+    if (const auto proxy = services_.proxies.find(held.inode)) return stream_of(*proxy, held);
     if (held.has_record_lock) throw Refusal(obstacle_in(held));  // It would end with the real process.
     if (Stream output = services_.lent_outputs.stream_behind(pid_, held.fd())) return output;
+    if (Stream first = process_.first_openings.behind(pid_, held.fd())) return first;
     if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
+    if (services_.pid_files.find(held.inode) != nullptr)  // Only this agent knows it.
+      return export_description(held,
+                                {"", fmt::format("it has inherited a pidfd (descriptor {})", held.fd())});
     if (held.inode.type == S_IFIFO) return export_pipe(held);
     if (is_socket_for_pipe(held)) return export_description(held, {std::string(streams::paired_socket)});
     // A description that stays here keeps its locks and its offset, and its home serves the reads and writes
@@ -248,14 +290,15 @@ class Capture {
       if (known == by_inode_.end()) continue;
       if (known->second.front()->is_pipe()) pipe_homes_[*inode].push_back(home);
       if (std::ranges::any_of(known->second, &Held::may_go_along)) compare(getpid(), home, inode);
-      if (inode->type != S_IFREG) continue;
+      if (inode->type != S_IFREG && inode->type != S_IFDIR) continue;
       const auto [place, outcome] = search(known->second, getpid(), home);
       if (outcome == Search::found) (*place)->stream = services_.streams.find_file(home, (*place)->flags);
     }
   }
 
   bool may_be_private(const Held& held) const {
-    const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG || held.may_go_along;
+    const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG ||
+                           held.inode.type == S_IFDIR || held.may_go_along;
     return has_state && !held.is_shared && services_.proxies.find(held.inode) == nullptr &&
            services_.lent_outputs.stream_behind(pid_, held.fd()) == nullptr;
   }
@@ -335,7 +378,7 @@ class Capture {
         return DescriptorImage::PidOpening{*file, held.flags};
       const auto proxy = services_.proxies.find(held.inode);
       if (proxy != nullptr && !held.is_locked)
-        return stream_end(proxy->stream(), held, (held.flags & shares_mode) == 0);
+        return stream_end(stream_of(*proxy, held), held, (held.flags & shares_mode) == 0);
       if (Stream output =
               held.has_record_lock ? nullptr : services_.lent_outputs.stream_behind(pid_, held.fd()))
         return stream_end(std::move(output), held);
@@ -379,8 +422,8 @@ class Capture {
 
   bool must_stay_open(const Held& held) const {
     const bool is_written = (held.flags & O_ACCMODE) != O_RDONLY;
-    return held.is_shared || held.is_deleted() || is_shared_log(held) ||
-           (is_written && services_.close_watchers.may_watch(held.name, held.inode.number));
+    return held.is_shared || held.is_deleted() || held.is_reading_cgroup() || is_shared_log(held) ||
+           (is_written && services_.close_watchers.may_watch(watched_, held.name, held.inode.number));
   }
 
   // Empty for a nameless file that another process has, which may still become a stream.
@@ -407,8 +450,7 @@ class Capture {
     const auto peers = by_inode_.find({held.inode.device, peer, S_IFSOCK});
     const Held* other = peers == by_inode_.end() ? nullptr : peers->second.front();
     if (held.is_shared || (peer != 0 && (other == nullptr || other->is_shared || !other->may_go_along)))
-      throw Refusal(
-          fmt::format("it holds a socket (descriptor {}) that joins it to another process", held.fd()));
+      throw Refusal(joins_to_another(held));
     const auto index = static_cast<std::uint32_t>(image_.socket_pairs.size());
     if (other != nullptr) taken_[other->inode] = index;
     image_.socket_pairs.push_back(
@@ -417,11 +459,15 @@ class Capture {
   }
 
   std::optional<Source> nameless_opening(const Held& held) {
-    if (!taken_.contains(held.inode)) {
-      if (held.is_shared || is_mapped_elsewhere(process_, held.inode.number, held.name)) return std::nullopt;
-      taken_[held.inode] = image_.nameless.size();
-      image_.nameless.push_back({.name = held.name, .inode = held.inode.number});
-    }
+    if (!taken_.contains(held.inode) &&
+        (held.is_shared || is_mapped_elsewhere(process_, held.inode.number, held.name)))
+      return std::nullopt;
+    return opening_of_copy(held, held.name);
+  }
+
+  Source opening_of_copy(const Held& held, const std::string& name) {
+    if (taken_.try_emplace(held.inode, image_.nameless.size()).second)
+      image_.nameless.push_back({.name = name, .inode = held.inode.number});
     return DescriptorImage::NamelessOpening{taken_[held.inode], held.flags, held.offset};
   }
 
@@ -460,13 +506,22 @@ class Capture {
     return found.stx_size;
   }
 
+  std::optional<std::uint32_t> first_opening_of(const Held& folder) {
+    Stream first = process_.first_openings.behind(pid_, folder.fd());
+    if (first == nullptr && folder.is_shared && (folder.flags & O_PATH) == 0)
+      first = export_description(folder);
+    if (first == nullptr) return std::nullopt;
+    streams_.push_back(std::move(first));
+    return streams_.size() - 1;
+  }
+
   static Source reopened(const Held& held) { return FileAtPath{held.name, held.flags, held.offset}; }
 
   Source export_file(const Held& held) {
     if (!held.may_be_left_behind()) {
       if (is_shared_log(held)) throw Refusal(fmt::format("it both reads and appends to {}", held.name));
       if (!held.is_shared)
-        throw Refusal(fmt::format("another process is waiting for it to close {}", held.name));
+        throw Refusal(fmt::format("another process may be waiting for it to close {}", held.name));
       throw Refusal(fmt::format("it shares its offset in {} with another process", held.name));
     }
     return stream_end(export_description(held), held);
@@ -494,6 +549,8 @@ class Capture {
   // The real pipe stays the pipe, and goes on serving those who stay. Its home shares their description, but
   // may need to open another.
   Stream export_pipe(const Held& held) {
+    if ((held.flags & O_DIRECT) != 0 || process_.traits.hints.packets)
+      throw Refusal(fmt::format("descriptor {} may be a pipe of packets (O_DIRECT)", held.fd()));
     const int access = held.flags & O_ACCMODE;
     RealFd own = reopen_pipe(held, access) ? RealFd::borrow(pid_, held.fd()) : RealFd();
     if (!held.is_pipe()) return adopt(std::move(own), held);
@@ -510,6 +567,13 @@ class Capture {
     return granted(services_.streams.adopt(taken_over(std::move(fd), held), held.inode.type,
                                            held.flags & (O_ACCMODE | O_APPEND), provenance),
                    held);
+  }
+
+  static Stream stream_of(const Proxy& proxy, const Held& held) {
+    if (!proxy.undelivered->empty())
+      throw PassingRefusal(
+          fmt::format("a call on descriptor {} has failed, and left input on this node", held.fd()));
+    return proxy.stream();
   }
 
   static RealFd taken_over(RealFd fd, const Held& held) {
@@ -588,6 +652,7 @@ class Capture {
   Services& services_;
   pid_t pid_;
   bool has_just_executed_;
+  CloseWatchers::Inodes watched_;
   std::vector<Stream> streams_;
   std::deque<Held> held_;
   std::map<procfs::Inode, Descriptions> by_inode_;
@@ -600,11 +665,12 @@ class Capture {
 }  // namespace
 
 DescriptorImage capture_descriptors(const Process& process, bool has_just_executed, const Identifier& files,
+                                    const MachinesData& data, const CloseWatchers::Inodes& watched,
                                     std::vector<Stream>& streams) {
   // This may wait for a name server, during which the job's other processes run on. So it comes first.
   const std::set<int> cuttable =
       process.cut_connections.find(process.real_pid(), process.self().cuttable(), process.self().strand());
-  return Capture(process, has_just_executed).take(cuttable, files, streams);
+  return Capture(process, has_just_executed).take(cuttable, files, data, watched, streams);
 }
 
 std::string obstacle_among_descriptors(const Process& process) {
@@ -619,6 +685,14 @@ std::string obstacle_among_descriptors(const Process& process) {
     if (!obstacle.empty() && !may_go_along(process, held)) return obstacle;
   }
   return {};
+}
+
+std::string obstacle_before_stop(const Process& process) {
+  try {
+    return Capture(process, /*has_just_executed=*/false).obstacle_in_sight();
+  } catch (const Refusal&) {  // It has changed its descriptors under our eyes.
+    return {};
+  }
 }
 
 Descriptors adopt_descriptors(const Process& process) {

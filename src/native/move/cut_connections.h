@@ -30,6 +30,7 @@ class CutConnections {
   // At the source, of a frozen process. These two throw Refusal.
   // The descriptors of its connections to `servers`, and of those that an earlier move has cut.
   std::set<int> find(pid_t pid, const std::vector<HostPort>& servers, Strand& strand) const;
+  bool were_cut() const { return !made_.empty(); }
   static CutSocket describe(const RealFd& socket, int flags);
 
   // At the destination.

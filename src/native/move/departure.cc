@@ -13,6 +13,7 @@
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
 #include "native/process/sharers.h"
+#include "os/close_watches.h"
 #include "os/timer_interrupts.h"
 
 namespace vproc::native {
@@ -20,6 +21,7 @@ namespace {
 
 constexpr std::uint64_t pages_in_image = 1 << 20;
 constexpr std::size_t pages_scanned_at_once = 1 << 16;
+constexpr Duration search_patience = 2s, search_look_interval = 2ms;
 
 // Nobody depends on a file with an untied name, such as a JVM's counters, so the program can do with a copy
 // of its own.
@@ -49,13 +51,6 @@ bool complete(Mappings& brief, const Mappings& were_locked, const Process& proce
   const auto stack = std::ranges::find(brief, "[stack]", &procfs::Mapping::name);
   return !process.traits.hints.advice && procfs::field(status, "\nVmLck:") << 10 == locked &&
          stack != brief.end() && procfs::field(status, "\nVmStk:") << 10 == stack->size();
-}
-
-// The mode of this link shows how the file was opened. Only following it takes a privilege.
-bool may_be_made_writable(pid_t pid, const procfs::Mapping& mapping) {
-  const std::string link = procfs::path(pid, fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end));
-  struct stat found {};
-  return lstat(link.c_str(), &found) != 0 || (found.st_mode & S_IWUSR) != 0;
 }
 
 Looks add_looks(CallTable& table, const Mappings& mappings) {
@@ -88,6 +83,13 @@ std::map<std::size_t, std::string> add_flushes(CallTable& table, const Descripto
     closes[table.add(file->path, SYS_close, spare)] = file->path;
   }
   return closes;
+}
+
+// The regular file that the original's end will close as a writer, if `open` is of one.
+const FileAtPath* written_file(const DescriptorImage::Open& open) {
+  const auto* file = std::get_if<FileAtPath>(&open.source);
+  const bool is_regular = file != nullptr && open.identity && S_ISREG(open.identity->mode);
+  return is_regular && (file->flags & O_ACCMODE) != O_RDONLY ? file : nullptr;
 }
 
 // What only a thread itself can find out.
@@ -171,7 +173,8 @@ Task Departure::capture(bool has_just_executed) {
     blueprint_.program = files_.behind("exe");
     blueprint_.directory = files_.behind("cwd");
     blueprint_.stage = has_just_executed ? Blueprint::Stage::executed : Blueprint::Stage::running;
-    blueprint_.descriptors = capture_descriptors(process_, has_just_executed, files_, blueprint_.streams);
+    if (!has_just_executed) machines_data_ = MachinesData(process_);
+    co_await capture_files(has_just_executed);
     blueprint_.traits = process_.traits;
     blueprint_.accounts = process_.accounts;
     blueprint_.accounts.nameless_bytes = 0;
@@ -190,6 +193,31 @@ Task Departure::capture(bool has_just_executed) {
     may_pass_ = dynamic_cast<const PassingRefusal*>(&refusal) != nullptr;
   }
   process_.self().wake();
+}
+
+// Few files are watched, and many programs write none. So the search comes only once one is to be closed.
+Task Departure::capture_files(bool has_just_executed) {
+  const auto take = [&](const CloseWatchers::Inodes& watched) {
+    blueprint_.descriptors =
+        capture_descriptors(process_, has_just_executed, files_, machines_data_, watched, blueprint_.streams);
+  };
+  take({});
+  if (std::ranges::none_of(blueprint_.descriptors.opens, written_file)) co_return;
+  Services& services = process_.services();
+  const auto found = std::make_shared<std::optional<CloseWatchers::Inodes>>();
+  services.close_watchers.search([found](const CloseWatchers::Inodes& inodes) { *found = inodes; });
+  for (const Instant until = services.timers.now() + search_patience;
+       !*found && services.timers.now() < until;) {
+    turn_timer_.set(search_look_interval);
+    co_await next_turn_.wait();
+    require_freeze();
+  }
+  const CloseWatchers::Inodes watched = found->value_or(CloseWatchers::Inodes{os::any_inode});
+  const auto is_watched = [&](const DescriptorImage::Open& open) {
+    const FileAtPath* file = written_file(open);
+    return file != nullptr && services.close_watchers.may_watch(watched, file->path, open.identity->inode);
+  };
+  if (std::ranges::any_of(blueprint_.descriptors.opens, is_watched)) take(watched);
 }
 
 Task Departure::capture_state(Snapshot& snapshot) {
@@ -308,6 +336,7 @@ Mappings Departure::read_mappings() const {
 
 NamelessCapture Departure::make_movable(Mappings& mappings) {
   unshare_untied(mappings, process_.services().local_places());
+  machines_data_.detach(mappings);
   NamelessCapture nameless(process_, blueprint_.descriptors, mappings);
   for (const procfs::Mapping& mapping : mappings) {
     const bool is_view = mapping.shared && mapping.name.empty();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "native/move/blueprint.h"
+#include "native/move/machines_data.h"
 #include "native/trace/injector.h"
 
 namespace vproc::native {
@@ -24,6 +25,7 @@ class Departure {
 
  private:
   Task capture(bool has_just_executed);
+  Task capture_files(bool has_just_executed);
   Task capture_state(Snapshot& snapshot);
   bool should_copy_ahead() const;
   Mappings read_mappings() const;
@@ -47,6 +49,7 @@ class Departure {
   Tracee& leader_;
   const Identifier files_;
   Blueprint blueprint_;
+  MachinesData machines_data_;
   std::string refusal_;
   bool may_pass_ = false;
   Rendezvous next_turn_;

@@ -8,8 +8,10 @@
 #include "native/move/cut_connections.h"
 #include "native/move/event_files.h"
 #include "native/move/file_identity.h"
+#include "native/move/machines_data.h"
 #include "native/move/nameless_files.h"
 #include "native/move/socket_pairs.h"
+#include "native/process/close_watchers.h"
 #include "native/process/pid_files.h"
 #include "native/trace/spawn.h"
 #include "streams/descriptors.h"
@@ -65,7 +67,8 @@ struct DescriptorImage {
                  CutSocket>
         source;
     std::vector<int> numbers;
-    std::optional<FileIdentity> identity;  // Of a file or folder that is opened again by its path.
+    std::optional<FileIdentity> identity;        // Of a file or folder that is opened again by its path.
+    std::optional<std::uint32_t> first_opening;  // Among the streams: see process/first_openings.h.
   };
   std::vector<Open> opens;
   std::vector<PrivatePipe> pipes;
@@ -91,12 +94,16 @@ struct DescriptorImage {
 DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& streams);
 
 // Of a process whose threads are all parked. A real pipe or file offset that it shares with another process
-// becomes a stream, with this node as its home. Throws Refusal, and changes nothing either way.
+// becomes a stream, with this node as its home, and so does a written file that is `watched` for its close.
+// Throws Refusal, and changes nothing either way.
 DescriptorImage capture_descriptors(const Process& process, bool has_just_executed, const Identifier& files,
+                                    const MachinesData& data, const CloseWatchers::Inodes& watched,
                                     std::vector<Stream>& streams);
 
 // What a glance at a running process's first descriptors shows that it could not take along, or nothing.
 std::string obstacle_among_descriptors(const Process& process);
+// The same, but it names only what is sure to refuse a move, so that the process need not be stopped for one.
+std::string obstacle_before_stop(const Process& process);
 
 // The same, for a process that stays on this node as a managed one: every descriptor becomes a stream.
 Descriptors adopt_descriptors(const Process& process);

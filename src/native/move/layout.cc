@@ -1,6 +1,7 @@
 #include "native/move/layout.h"
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 namespace vproc::native {
@@ -74,6 +75,13 @@ std::optional<std::string> objection_to(const Mapping& mapping) {
                         mapping.name.starts_with("[anon:") || mapping.is_kernels() || mapping.is_file();
   if (is_deleted || !is_plain) return fmt::format("it has mapped {}", mapping.name);
   return std::nullopt;
+}
+
+// The mode of this link shows how the file was opened. Only following it takes a privilege.
+bool may_be_made_writable(pid_t pid, const procfs::Mapping& mapping) {
+  const std::string link = procfs::path(pid, fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end));
+  struct stat found {};
+  return lstat(link.c_str(), &found) != 0 || (found.st_mode & S_IWUSR) != 0;
 }
 
 Address find_gap(Mappings taken, Address lowest, std::uint64_t size) {

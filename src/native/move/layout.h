@@ -12,6 +12,7 @@ namespace vproc::native {
 
 // Why no copy of the mapping can be made, if so.
 std::optional<std::string> objection_to(const procfs::Mapping& mapping);
+bool may_be_made_writable(pid_t pid, const procfs::Mapping& mapping);
 
 // The first place from `lowest` on where `size` bytes meet none of `taken`.
 Address find_gap(Mappings taken, Address lowest, std::uint64_t size);

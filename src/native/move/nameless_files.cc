@@ -53,10 +53,11 @@ bool may_have_name(const Mapping& mapping, const ties::Places& places) {
 
 // The path of a library or other installed file that has been removed, or of the memfd that an earlier move
 // made for it. Otherwise empty.
-std::string_view removed_library(const Mapping& mapping, const Mappings& all) {
+std::string_view removed_library(const Mapping& mapping, const Mappings& all, const ties::Places& places) {
   std::string_view path = mapping.name;
   if (path.starts_with(memfd)) path.remove_prefix(memfd.size());
-  bool is_library = path.starts_with("/usr/");
+  bool is_library =
+      is_in_systems_folder(path) && (is_copy_of_library(mapping.name) || !places.is_local(path));
   for (const Mapping& other : all) {
     if (other.inode != mapping.inode || other.name != mapping.name) continue;
     if (other.shared) return {};
@@ -224,7 +225,7 @@ void NamelessCapture::take_view(const Mapping& mapping, const Mappings& views) {
   });
   // Only a descriptor shows what lies under the pages that the program has written, and may yet give up.
   if (!mapping.shared && (file == files.end() || !descriptors_.number_of_nameless(file - files.begin()))) {
-    const std::string_view library = removed_library(mapping, views);
+    const std::string_view library = removed_library(mapping, views, process_.services().local_places());
     if (library.empty()) throw Refusal(fmt::format("it has mapped {}", mapping.name));
     if (mapping.protection == PROT_NONE && is_in_memory(mapping.name)) gaps_in_memory_.insert(mapping.start);
     library_views_.push_back({mapping.start, mapping.size()});

@@ -209,8 +209,6 @@ void open_descriptors(Process& process, const Blueprint& blueprint, SpawnRequest
         }};
     request.opens.push_back({std::visit(open_any, open.source), open.numbers});
   }
-  // Whatever is read from a signalfd must be seen, under any number.
-  if (!image.event_files<SignalReader>().empty()) request.traps.watched.is_all = true;
 }
 
 }  // namespace vproc::native

@@ -6,6 +6,7 @@
 #include "base/wire.h"
 #include "native/bridge/messages.h"
 #include "native/move/layout.h"
+#include "native/move/machines_data.h"
 
 namespace vproc::native {
 namespace {
@@ -23,11 +24,14 @@ bool is_private(const Mapping& mapping) { return !mapping.shared && !mapping.is_
 
 // A running process may hold for a moment what could not move, and its list of mappings may change as we read
 // it.
-Mappings without_oddities(Mappings all) {
+// What may be taken along as a copy is left to the last round.
+Mappings without_oddities(const Mappings& all) {
   Mappings usable;
-  for (Mapping& mapping : all) {
-    if (objection_to(mapping) || (!usable.empty() && mapping.start < usable.back().end)) continue;
-    usable.push_back(std::move(mapping));
+  for (const Mapping& mapping : all) {
+    if (objection_to(mapping) || may_be_machines_data(mapping, all) ||
+        (!usable.empty() && mapping.start < usable.back().end))
+      continue;
+    usable.push_back(mapping);
   }
   return usable;
 }

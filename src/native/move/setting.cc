@@ -51,7 +51,9 @@ const std::string& agents_status() {
 
 void add_if_own(Setting& setting, pid_t pid, const std::string& name, const std::string& prefix) {
   const std::string own = procfs::read(pid, name);
-  if (own == procfs::read(procfs::self, name)) return;
+  static std::map<std::string, std::string> agents;
+  if (agents[name].empty()) agents[name] = procfs::read(procfs::self, name);
+  if (own == agents[name]) return;
   if (own.empty()) throw Refusal("its settings cannot be read");
   setting.in_proc[name] = prefix + own;
 }
@@ -83,8 +85,10 @@ std::string usual_namespace(const agent::Agent& agent, std::string_view space) {
   return fmt::format("mnt:[{}]", found.st_ino);
 }
 
-void check_surroundings(const agent::Agent& agent, pid_t pid) {
+void check_surroundings(const Process& process, pid_t pid) {
+  const agent::Agent& agent = process.services().agent;
   if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
+  if (!process.traits.may_have_namespace && has_jobs_mounts(process, pid)) return;
   for (const char* space : {"ns/mnt", "ns/net", "ns/user", "ns/uts", "ns/ipc", "ns/cgroup", "ns/pid"}) {
     if (procfs::read_link(pid, space) != usual_namespace(agent, space))
       throw Refusal("it is in a namespace of its own");
@@ -101,8 +105,8 @@ void check_threads(const Process& process) {
   const pid_t pid = process.real_pid();
   for (const auto& thread : process.threads()) {
     const pid_t tid = thread->tracee.tid();
-    check_rights(process, procfs::read(tid, "status"));
-    check_surroundings(process.services().agent, tid);
+    check_rights(process, procfs::status_text(tid));
+    check_surroundings(process, tid);
     for (const int table : {KCMP_FS, KCMP_FILES}) {
       if (tid != pid && syscall(SYS_kcmp, pid, tid, table, 0, 0) != 0)
         throw Refusal("one of its threads has a directory or descriptors of its own");
@@ -122,7 +126,7 @@ std::string memory_policy_of(pid_t pid) {
 Setting capture_setting(const Process& process, bool with_arguments, bool needs_program) {
   const pid_t pid = process.real_pid();
   check_threads(process);
-  const std::string status = procfs::read(pid, "status");
+  const std::string status = procfs::status_text(pid);
   Setting setting;
   setting.path = procfs::read_link(pid, "exe");
   setting.directory = procfs::read_link(pid, "cwd");

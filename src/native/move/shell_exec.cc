@@ -1,6 +1,7 @@
 #include "native/move/shell_exec.h"
 
 #include <elf.h>
+#include <unistd.h>
 
 #include <climits>
 #include <cstring>
@@ -10,6 +11,9 @@
 #include "native/calls/calls.h"
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
+#include "native/process/sharers.h"
+#include "room/default_needs.h"
+#include "room/need.h"
 
 namespace vproc::native {
 namespace {
@@ -55,19 +59,25 @@ std::string without_descriptor(const Process& process, std::string path) {
   return path;
 }
 
-// The idle class may be the daemon's doing, and then lasts only while the program yields to a need here.
-std::string to_pass_on(Scheduling scheduling) {
-  if (scheduling.policy == SCHED_IDLE) scheduling.policy = SCHED_OTHER;
-  return scheduling == Scheduling() ? "" : encode(scheduling);
+bool holds_signalfd(const Process& process) {
+  return std::ranges::any_of(procfs::numbers_in(process.real_pid(), "fd"),
+                             [&](int fd) { return procfs::is_signalfd(process.real_pid(), fd); });
 }
 
 // With no `arguments`, the shell has the process's own. Otherwise they name its program by path, and that
 // gets its argv[0] back, unless the kernel has put a script's interpreter there. Throws Refusal.
 void hand_over_to_shell(Process& process, std::vector<std::string> arguments, bool is_script) {
+  if (process.traits.pins.contains(PinScope::keyring))
+    throw Refusal(process.traits.pins.at(PinScope::keyring));
   Setting setting = capture_setting(process, true, /*needs_program=*/!runs_vsh(process));
   if (!arguments.empty() && !is_script && !setting.arguments.empty())
     setting.environment.push_back(fmt::format("{}={}", program_name_variable, setting.arguments.front()));
+  if (is_need(process) && is_fed_alone(process, STDIN_FILENO))
+    setting.environment.push_back(fmt::format("{}=1", fed_input_variable));
   Descriptors descriptors = adopt_descriptors(process);
+  Traits traits = process.traits;
+  traits.uses_signalfd = traits.uses_signalfd && holds_signalfd(process);
+  std::string inheritance = Inheritance::of(setting, traits);
   RemoteVproc& self = process.self();
   Usage used = process.accounts.before_moves;
   used.add(time_used_by(process.real_pid()));
@@ -79,9 +89,18 @@ void hand_over_to_shell(Process& process, std::vector<std::string> arguments, bo
                      .umask = setting.umask,
                      .limits = std::move(setting.limits),
                      .niceness = std::max(setting.niceness - process.services().added_niceness(), 0),
-                     .scheduling = to_pass_on(setting.scheduling),
-                     .descriptors = std::move(descriptors)},
+                     .scheduling = std::move(inheritance),
+                     .descriptors = std::move(descriptors),
+                     .script = process.accounts.script.or_blank().was_opened ? Box<SubmittedScript>()
+                                                                             : process.accounts.script},
                     setting.ignored, signals_pending_in(process));
+}
+
+// `need` is the first of the words, if there are any.
+bool asks_for_counts(const std::vector<std::string>& words) {
+  if (words.empty()) return false;
+  const auto options = room::parse_need(std::vector<std::string_view>(words.begin() + 1, words.end()));
+  return options && !options->need.counts.empty();
 }
 
 }  // namespace
@@ -97,7 +116,7 @@ bool is_need(const Process& process) {
 
 std::vector<std::string> under_job_need(Process& process) {
   const ProgramNeeds& needs = process.self().job().needs;
-  if (needs.empty() || process.self().is_tenant()) return {};
+  if (needs.empty()) return {};
   const std::string given = executed_path(process), path = without_descriptor(process, given);
   auto options = needs.find(std::string(last_component(given)));
   if (options == needs.end()) options = needs.find(std::string(last_component(path)));
@@ -108,6 +127,8 @@ std::vector<std::string> under_job_need(Process& process) {
   const bool is_fallback = options == needs.end() && is_shell && command.size() > 1 && command[0] == given;
   if (is_fallback) options = needs.find(std::string(last_component(command[1])));
   if (options == needs.end() || command.empty()) return {};
+  const auto asked = room::options_to_ask(options->second, process.self().counted());
+  if (!asked) return {};
   // For a script, the kernel has put its interpreter, and perhaps an option, in front of its path.
   const auto reach = command.begin() + std::min<std::ptrdiff_t>(3, std::ssize(command));
   const auto script = std::find(command.begin() + 1, reach, given);
@@ -115,7 +136,7 @@ std::vector<std::string> under_job_need(Process& process) {
     command.erase(command.begin(), script);
   command.front() = path.find('/') == std::string::npos ? "./" + path : path;
   command.insert(command.begin(), "--");
-  command.insert(command.begin(), options->second.begin(), options->second.end());
+  command.insert(command.begin(), asked->begin(), asked->end());
   command.insert(command.begin(), "need");
   return command;
 }
@@ -154,13 +175,21 @@ bool become_shell(Process& process) {
     return true;
   } catch (const Refusal& refusal) {
     // A real vsh can run no program, and its script might hide that.
-    if (runs_vsh(process) && !is_need(process) && std::string_view(refusal.what()).starts_with(holds_lock)) {
+    const std::string_view why = refusal.what();
+    if (runs_vsh(process) && !is_need(process) &&
+        (why.starts_with(holds_lock) || why == pins::own_session_keyring)) {
       process.complain(fmt::format("cannot run its script, since {}", refusal.what()));
       process.self().exit(Status::exited(126));
       return false;
     }
-    if (!under_need.empty())
-      process.complain(fmt::format("ran without waiting for room, since {}", refusal.what()));
+    if (!under_need.empty()) {
+      process.complain(fmt::format("cannot wait for {}, since {}",
+                                   asks_for_counts(under_need) ? "its licence" : "room", refusal.what()));
+      process.self().add_notice({fmt::format(
+          "a program was not run, since it could not wait for its default need: {}", refusal.what())});
+      process.self().exit(Status::exited(1));
+      return false;
+    }
     if (is_need(process)) {
       process.complain(fmt::format("cannot wait for room, since {}", refusal.what()));
       process.self().exit(Status::exited(1));

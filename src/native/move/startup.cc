@@ -1,17 +1,21 @@
 #include "native/move/startup.h"
 
+#include <paths.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <cstring>
 #include <filesystem>
 
+#include "base/only_at_home.h"
 #include "files/digests.h"
 #include "native/calls/calls.h"
 #include "native/move/restore.h"
 
 namespace vproc::native {
 namespace {
+
+constexpr std::size_t most_watched_at_start = 64;  // Each has rules, and a filter's size is limited.
 
 SignalMask ignored_by(const Vproc& self) {
   SignalMask ignored = 0;
@@ -59,14 +63,35 @@ bool appends_to_cache(const Services& services, pid_t pid) {
   });
 }
 
+// A program that a shell starts has only streams.
+bool may_hold_file(const Blueprint& blueprint) {
+  return blueprint.stage != Blueprint::Stage::unstarted ||
+         std::ranges::count(blueprint.streams, S_IFREG, RemoteStreams::type_of) != 0;
+}
+
 // Of a process that has only just executed its program.
-Task call_at_start(Tracee& tracee, RemoteCall call) {
+Task call_at_start(Tracee& tracee, RemoteCall call, std::string_view what = {}) {
   const Injector injector(tracee, procfs::brief_mappings(tracee.tid()));
   co_await Injector::park(tracee);
   const Registers at_start = tracee.registers();
   co_await injector.call(tracee, call);
   co_await Injector::park(tracee);
   tracee.set_registers(at_start);
+  if (call.result < 0 && !what.empty())
+    throw Refusal(fmt::format("its {}: {}", what, describe_errno(static_cast<int>(-call.result))));
+}
+
+Task restore_choices(Tracee& tracee, const Choices& choices) {
+  for (const auto& [option, first, second, third, fourth] : choices.options) {
+    const auto choose = RemoteCall::to(SYS_prctl, option, first, second, third, fourth);
+    co_await call_at_start(tracee, choose, "launcher's prctl");
+  }
+  for (const auto& [mode, nodes] : choices.memory_policy) {
+    const Address below_stack = tracee.registers().rsp - sizeof nodes;
+    tracee.store(below_stack, nodes);
+    const auto choose = RemoteCall::to(SYS_set_mempolicy, mode, below_stack, MemoryPolicy::most_nodes + 1);
+    co_await call_at_start(tracee, choose, "memory policy");
+  }
 }
 
 // The kernel has named the new process after its binary. `name` ends in a newline, as in /proc.
@@ -102,6 +127,15 @@ void check_files(pid_t copy, const Blueprint& blueprint) {
     const bool is_only_read = S_ISREG(ours.mode) && (file->flags & O_ACCMODE) == O_RDONLY;
     if (!(is_only_read ? ours.is_like(*open.identity) : ours.is(*open.identity)))
       refuse_other_file(file->path);
+  }
+}
+
+void note_first_openings(Process& process, const Blueprint& blueprint) {
+  for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
+    if (!open.first_opening) continue;
+    if (*open.first_opening >= blueprint.streams.size() || open.numbers.empty())
+      throw Refusal("its image is damaged");
+    process.first_openings.add(open.numbers.front(), blueprint.streams[*open.first_opening]);
   }
 }
 
@@ -211,6 +245,12 @@ Task Startup::walk_paths() {
                                             process_.self().wake();
                                           }));
   while (!outcome) co_await woken_.wait();
+  // It was placed here after its shell had found it. A placeholder hands it to a shell, which can go home.
+  if (!*outcome && outcome->error() == only_at_home && blueprint_->stage == Blueprint::Stage::unstarted) {
+    process_.accounts.uncompared = {.path = std::exchange(blueprint_->setting.path, _PATH_BSHELL),
+                                    .is_missing = true};
+    co_return;
+  }
   if (!*outcome) throw FailedStart(std::string(describe_errno(outcome->error())), outcome->error());
 }
 
@@ -219,6 +259,7 @@ Task Startup::bring_up() {
     // Before any wait, since the core forgets which signals are ignored as soon as the process is run.
     SpawnRequest request = prepare_request();
     co_await walk_paths();
+    request.setting.path = blueprint_->setting.path;
     if (blueprint_->stage == Blueprint::Stage::outlined) {
       require_memory(blueprint_->memory);
       furnishing_.emplace(request);
@@ -238,6 +279,7 @@ Task Startup::bring_up() {
       co_await leader.tracee.next_stop();
     }
     if (auto listener = spawned_->take_listener()) process_.services().listen_to(std::move(*listener));
+    process_.filter_loan = spawned_->filter_loan();
     spawned_.reset();
     leader.mark_parked();
     if (char byte = 0; !leader.tracee.read_at_once(leader.tracee.registers().rsp, {&byte, 1})) {
@@ -246,6 +288,7 @@ Task Startup::bring_up() {
           "it");
     }
     check_files(leader.tracee.tid(), *blueprint_);
+    note_first_openings(process_, *blueprint_);
     process_.traits.devices.find_nameless(leader.tracee.tid());
     co_await restore_memory_settings(leader.tracee, blueprint_->setting);
     if (furnishing_) {
@@ -255,6 +298,8 @@ Task Startup::bring_up() {
       co_await restore(process_, *blueprint_);
     } else {
       co_await restore_name(leader.tracee, blueprint_->name);
+      if (blueprint_->stage == Blueprint::Stage::unstarted)
+        co_await restore_choices(leader.tracee, process_.traits.choices);
       process_.accounts.has_set_timer |= process_.accounts.alarm.has_value();
       if (process_.accounts.alarm && blueprint_->stage == Blueprint::Stage::unstarted)
         co_await restore_alarm(leader.tracee, calls::pace_alarm(process_, *process_.accounts.alarm));
@@ -263,7 +308,7 @@ Task Startup::bring_up() {
     // A move gives the files new inodes, and nothing then says which of them were given.
     GivenFiles& given = process_.traits.given_files;
     if (process_.self().is_tenant() && (!given || !given->empty()))
-      given = files_given_to(process_.real_pid());
+      given = may_hold_file(*blueprint_) ? files_given_to(process_.real_pid()) : GivenFiles(std::in_place);
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
   } catch (const FailedStart& failed) {
@@ -290,6 +335,7 @@ Task Startup::furnish(Injector& injector) {
   co_await walk_paths();
   co_await furnishing_->furnish(process_.threads().front()->tracee, injector, prepare_request());
   check_files(process_.real_pid(), *blueprint_);
+  note_first_openings(process_, *blueprint_);
   process_.traits.devices.find_nameless(process_.real_pid());
   if (furnishing_->listener) process_.services().listen_to(std::move(*furnishing_->listener));
 }
@@ -308,7 +354,8 @@ SpawnRequest Startup::prepare_request() {
   request.traps.making = services.places.has_value();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.niceness = std::min(setting.niceness + services.added_niceness(), PRIO_MAX - 1);
-    request.may_share_listener = !process_.self().is_tenant();
+    request.filter =
+        process_.self().is_tenant() ? SpawnRequest::Filter::in_turn : SpawnRequest::Filter::shared;
     request.setting.ignored = ignored_by(self);
     process_.signals().maybe_ignored = request.setting.ignored;
     request.setting.blocked = self.blocked();
@@ -335,8 +382,13 @@ SpawnRequest Startup::prepare_request() {
       !services.own_terminals.empty() && services.own_terminals.of_session(self.sid().number) != nullptr;
   if (self.job().has_terminal || has_own_terminal)
     request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
-  request.traps.watched.is_all = has_own_terminal;
+  if (blueprint_->stage != Blueprint::Stage::unstarted)
+    process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();
+  // Whatever is read from a signalfd must be seen, under any number.
+  request.traps.watched.is_all = has_own_terminal || process_.traits.uses_signalfd;
   open_descriptors(process_, *blueprint_, request);
+  if (request.traps.watched.reads.size() + request.traps.watched.writes.size() > most_watched_at_start)
+    request.traps.watched = {.is_all = true};
   process_.traits.uses_fifo = std::ranges::any_of(request.opens, [&](const SpawnRequest::Open& open) {
     return services.is_fifo_to_neighbour(procfs::self, agents_descriptor(open));
   });
@@ -346,22 +398,20 @@ SpawnRequest Startup::prepare_request() {
   }
   request.traps.closes =
       process_.traits.uses_fifo || process_.traits.filters.closes || may_hold_lock(services, request);
-  request.traps.protections = process_.traits.filters.protections;
   process_.traits.traps = request.traps.level;
   process_.traits.watched = request.traps.watched;
   // Only where all opens are seen does every number of a proxy get watched.
   request.traps.watches_status = request.traps.making && request.traps.distant != DistantKinds{};
   process_.traits.watches_status = request.traps.watches_status;
   process_.traits.shows_fifos = request.traps.fifos = process_.self().may_get_receipt();
+  request.traps.opens_for_reading |= static_cast<bool>(process_.accounts.script);
   request.traps.lets_looks_by = !request.traps.looks && !request.traps.fifos &&
                                 !request.traps.opens_for_reading && !request.traps.devices &&
                                 services.unseen_looks.allow();
   request.traps.asks_locks = services.unseen_looks.are_mounts_exact();
   process_.traits.looks = request.traps.lets_looks_by ? LookState::unseen : LookState::seen;
   process_.traits.filters = {.count = furnishing_.has_value(),  // A bare one is beneath its main one.
-                             .closes = request.traps.closes,
-                             .protections = request.traps.protections};
-  process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();
+                             .closes = request.traps.closes};
   return request;
 }
 

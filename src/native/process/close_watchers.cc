@@ -4,46 +4,46 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include <boost/asio/steady_timer.hpp>
-
-#include "native/process/surroundings.h"
 #include "native/trace/procfs.h"
 #include "os/close_watches.h"
 
 namespace vproc::native {
 namespace {
 
-constexpr Duration shortest_life = 250ms;  // Of what a search has found.
-constexpr int life_in_searches = 50;       // So that they take little of a processor.
-// A process that waits for a file server inside execve holds up a search, which must not hold up a move.
-constexpr Duration longest_wait = 500ms;
-constexpr Duration look_interval = 5ms;
 constexpr agent::Workers::Lane lane = ~agent::Workers::Lane{0};
 constexpr agent::PromptCalls::Lock lock_of_folders = ~agent::PromptCalls::Lock{1};
 
-std::set<std::uint64_t> receive_inodes(const os::Fd& socket) {
-  std::set<std::uint64_t> inodes;
-  while (const auto some = decode<std::vector<std::uint64_t>>(os::receive_parcel(socket.get()).bytes))
+// An empty list is the last. A searcher that dies before it has proved nothing.
+CloseWatchers::Inodes receive_inodes(const os::Fd& socket) {
+  CloseWatchers::Inodes inodes;
+  while (const auto some = decode<std::vector<std::uint64_t>>(os::receive_parcel(socket.get()).bytes)) {
+    if (some->empty()) return inodes;
     inodes.insert(some->begin(), some->end());
-  return inodes;
-}
-
-bool writes_a_file(pid_t pid) {
-  return std::ranges::any_of(procfs::numbers_in(pid, "fd"), [pid](int fd) {
-    return is_written(pid, fd) && procfs::inode_behind(pid, fd).value_or(procfs::Inode{}).type == S_IFREG;
-  });
+  }
+  return {os::any_inode};
 }
 
 }  // namespace
 
-bool CloseWatchers::are_known(Instant now) const {
-  return now < stale_at_ || (searching_since_ && now - *searching_since_ >= longest_wait);
+void CloseWatchers::search(std::function<void(const Inodes&)> done) {
+  waiting_.push_back(std::move(done));
+  if (served_.empty()) begin();
 }
 
-bool CloseWatchers::are_known_for(pid_t pid) {
-  if (are_known(timers_.now()) || !writes_a_file(pid)) return true;
-  if (!searching_since_) search();
-  return false;
+void CloseWatchers::begin() {
+  served_ = std::exchange(waiting_, {});
+  const auto roots = std::make_shared<os::Fd>();
+  if (agent_.is_fenced())
+    *roots = agent_.start_search_for_close_watches().value_or(agent::Agent::Helper{}).socket;
+  const auto work = [roots]() -> OrErrno<Inodes> {
+    return *roots ? receive_inodes(*roots) : os::find_close_watches();
+  };
+  agent_.workers().run(lane, work, lifetime_.guard([this](const OrErrno<Inodes>& found) {
+    const Inodes watched = found.value_or(Inodes{os::any_inode});
+    for (const auto& done : served_) done(watched);
+    served_.clear();
+    if (!waiting_.empty()) begin();
+  }));
 }
 
 void CloseWatchers::find_for(int fd, const std::function<void(bool)>& done) {
@@ -51,41 +51,20 @@ void CloseWatchers::find_for(int fd, const std::function<void(bool)>& done) {
   const auto file = procfs::inode_behind(procfs::self, fd);
   if (!file || file->type != S_IFREG || (flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0)
     return done(false);
-  if (are_known(std::chrono::steady_clock::now()))
-    return done(may_watch(procfs::read_link(procfs::self, fmt::format("fd/{}", fd)), file->number));
-  if (!searching_since_) search();
-  const auto pause = std::make_shared<boost::asio::steady_timer>(agent_.loop(), look_interval);
-  pause->async_wait(
-      lifetime_.guard([this, pause, fd, done](const boost::system::error_code&) { find_for(fd, done); }));
-}
-
-void CloseWatchers::search() {
-  searching_since_ = std::chrono::steady_clock::now();
-  const auto roots = std::make_shared<os::Fd>();
-  if (agent_.is_fenced())
-    *roots = agent_.start_search_for_close_watches().value_or(agent::Agent::Helper{}).socket;
-  const auto work = [roots]() -> OrErrno<Inodes> {
-    return *roots ? receive_inodes(*roots) : os::find_close_watches();
-  };
-  agent_.workers().run(lane, work, lifetime_.guard([this](OrErrno<Inodes> found) {
-    if (found) watched_ = std::move(*found);
-    const Instant now = std::chrono::steady_clock::now();
-    const Duration took = std::min<Duration>(now - *searching_since_, longest_wait);
-    stale_at_ = now + std::max(shortest_life, life_in_searches * took);
-    searching_since_.reset();
-  }));
+  search([this, done, path = procfs::read_link(procfs::self, fmt::format("fd/{}", fd)),
+          inode = file->number](const Inodes& watched) { done(may_watch(watched, path, inode)); });
 }
 
 // Devices are not compared, since some file systems show inotify another number than stat.
-bool CloseWatchers::may_watch(const std::string& path, std::uint64_t inode) const {
-  if (watched_.empty() || watched_.contains(inode)) return !watched_.empty();
+bool CloseWatchers::may_watch(const Inodes& watched, const std::string& path, std::uint64_t inode) const {
+  if (watched.empty() || watched.contains(inode) || watched.contains(os::any_inode)) return !watched.empty();
   const auto look = [folder = path.substr(0, path.rfind('/') + 1)] {
     struct statx found {};
     statx(AT_FDCWD, folder.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &found);
     return found.stx_ino;
   };
   const auto folder = agent_.prompt_calls().attempt(lock_of_folders, look);
-  return !folder || watched_.contains(*folder);
+  return !folder || watched.contains(*folder);
 }
 
 }  // namespace vproc::native

@@ -1,5 +1,7 @@
 #include "native/process/file_comparisons.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -44,6 +46,17 @@ bool FileComparisons::is_in_served_folder(std::string_view path) const {
                              [&](const std::string& folder) { return mounts::is_at_or_below(path, folder); });
 }
 
+bool FileComparisons::has_noted_change(std::string_view path) const {
+  const std::scoped_lock lock(mutex_);
+  return changes_.may_include(path);
+}
+
+void FileComparisons::note_change(bridge::Key process, const std::string& path) {
+  services_.daemon.tell(bridge::ChangesFile{process, path});
+  const std::scoped_lock lock(mutex_);
+  changes_.add(path);
+}
+
 FileComparisons::Marks& FileComparisons::Verdicts::marks_for(likeness::ItemKey item) {
   if (!has_tags) return models_marks;
   const auto models = models_marks.find(item);
@@ -68,7 +81,8 @@ likeness::Match FileComparisons::match(bridge::Key process, const likeness::Way&
                 (item.facet == likeness::Facet::disk || files::mark_of(item, walked) == mark);
     return {*is_same};
   };
-  return likeness::match(way, std::cref(compare), [this](const std::string& path) {
+  return likeness::match(way, std::cref(compare), [&](const std::string& path) {
+    if (way.type == S_IFREG && path == way.steps.back() && !changes_.may_include(path)) return false;
     return files::has_changed_since(path, services_.agent.job().began_ns);
   });
 }

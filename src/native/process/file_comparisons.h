@@ -1,5 +1,5 @@
 // What the daemon has said of the paths that this agent's programs use: see likeness/sighting.h.
-// Any thread may call `known`, `is_in_served_folder` and `match`.
+// Any thread may call `known`, `is_in_served_folder`, `has_noted_change` and `match`.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +11,7 @@
 
 #include "base/timers.h"
 #include "files/walk.h"
+#include "likeness/changes.h"
 #include "native/bridge/messages.h"
 
 namespace vproc::native {
@@ -25,6 +26,8 @@ class FileComparisons {
 
   Outcome known(bridge::Key process, const likeness::FileUse& use) const;
   bool is_in_served_folder(std::string_view path) const;  // See bridge::FileCompared.
+  bool has_noted_change(std::string_view path) const;
+  void note_change(bridge::Key process, const std::string& path);
   // By the marks that have been fetched. It may read a small file on the machine's own disk.
   likeness::Match match(bridge::Key process, const likeness::Way& way, const files::Reached& walked) const;
   // Unless the process awaits some already. It is woken when they have come.
@@ -72,10 +75,11 @@ class FileComparisons {
   void forget_old_verdicts();
 
   Services& services_;
-  mutable std::mutex mutex_;                            // Guards the next three.
+  mutable std::mutex mutex_;                            // Guards the next four.
   std::map<std::set<std::string>, Verdicts> verdicts_;  // By FileCompared::tags.
   std::map<bridge::Key, Verdicts*> verdicts_for_;       // Once the process's tags are known.
   std::set<std::string> served_folders_;
+  likeness::Changes changes_;
   std::map<bridge::Key, Fetch> fetchers_;
   std::map<bridge::Key, std::set<likeness::FileUse>> questions_;
   Timer expiry_timer_;

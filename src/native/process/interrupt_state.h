@@ -3,6 +3,9 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
 
 namespace vproc::native {
 
@@ -16,10 +19,14 @@ struct BackgroundShell {
   bool is_dash() const { return kind == Kind::dash; }
 };
 
+// The changes that make a bash report its traps, each with its address. Empty until they have been found.
+using Detour = std::vector<std::pair<std::uint64_t, std::string>>;
+
 // What a process has done to its actions since its fork or its exec.
 struct InterruptHistory {
   bool has_set = false;  // That of SIGINT, to other than the default.
   bool began_to_ignore = false;
+  bool is_by_shell = false;
   bool has_trapped = false;  // It is a dash that has said `trap '' INT`.
   // It ignored SIGINT only for `&`, and has ignored it again itself, asking for the old action.
   bool ignores_again = false;

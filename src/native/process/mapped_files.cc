@@ -72,14 +72,13 @@ bool has_lost_name(const OrErrno<void>& sent) {
 
 }  // namespace
 
-// With few descriptors to spare, the file is left to be found by its name. One on the machine's own disk
-// is never held, which would keep its room and its mount busy.
+// With few descriptors to spare, the file is left to be found by its name.
 void MappedFiles::hold(std::uint64_t inode, const std::string& link, Use use) {
   const auto thing = files::glance(AT_FDCWD, link.c_str());
   if (!thing || thing->stx_ino != inode) return;
   const std::uint64_t device = makedev(thing->stx_dev_major, thing->stx_dev_minor);
   Held held{.device = device, .file = std::make_shared<RealFd>(RealFd::open(link, O_PATH)), .use = use};
-  if (use == Use::serving || !*held.file || !held.file->leaves_plenty(2)) held.file = nullptr;
+  if (!*held.file || !held.file->leaves_plenty(2)) held.file = nullptr;
   if (held.file == nullptr && use == Use::reading) return;
   std::error_code is_no_link;
   held.path = std::filesystem::read_symlink(link, is_no_link);
@@ -188,7 +187,6 @@ OrErrno<void> MappedFiles::flush(files::SharedPaths& shared, const Table& files,
   std::vector<procfs::Mapping> mappings;
   std::set<std::uint64_t> synced;
   for (const auto& [inode, held] : files) {
-    if (held.use == Use::serving) continue;
     const files::SharedPaths::Wait wait(shared, held.path);
     auto sent = held.file != nullptr ? send_pages(*held.file) : send_pages_by_name(held.path, inode);
     if (has_lost_name(sent) && thread) {
@@ -216,8 +214,7 @@ std::vector<std::shared_ptr<RealFd>> MappedFiles::held_for(std::uint64_t inode) 
   const std::scoped_lock lock(mutex_);
   std::vector<std::shared_ptr<RealFd>> files;
   for (auto [entry, end] = by_inode_.equal_range(inode); entry != end; ++entry) {
-    if (entry->second.file != nullptr && entry->second.use != Use::serving)
-      files.push_back(entry->second.file);
+    if (entry->second.file != nullptr) files.push_back(entry->second.file);
   }
   return files;
 }

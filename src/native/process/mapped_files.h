@@ -18,24 +18,18 @@
 
 namespace vproc::native {
 
-// What is known, with no look at /proc, of where a program has shared mappings.
+// A program's part in the lists of those who map a shared file for writing.
 struct SharedRanges {
-  std::uint64_t changes = 0;  // The calls that may have made or moved one.
-  // Starts and ends, of which some may have been unmapped. Empty after a change.
-  std::optional<std::vector<std::pair<std::uint64_t, std::uint64_t>>> known;
+  std::uint64_t changes = 0;  // The calls that may have made such a mapping.
   // The names under which the core takes it to be a file's mapper, by the file's inode.
   std::map<std::uint64_t, std::set<std::string>> listed;
-  // Each call that makes or moves one that may be written has a copy, until the kernel has made it.
+  // Each such call has a copy, until the kernel has made it.
   std::shared_ptr<const bool> calls = std::make_shared<bool>();
 };
 
 class MappedFiles {
  public:
-  enum class Use : std::uint8_t {
-    reading,
-    serving,  // Writing, on the machine's own disk. That needs no flush, but others may have mounted it.
-    writing,
-  };
+  enum class Use : std::uint8_t { reading, writing };
   void hold(std::uint64_t inode, const std::string& link, Use use);
   void release(std::uint64_t device, std::uint64_t inode);  // Before one of its names is removed.
   void inherit(MappedFiles& parents);

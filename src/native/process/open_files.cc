@@ -103,13 +103,11 @@ void OpenFiles::tell_of_failed_refresh(int error) {
       {fmt::format("a program's open files could not be refreshed: {}", describe_errno(error))});
 }
 
-bool OpenFiles::may_be_served(pid_t tid, int fd) const {
-  const Services& services = process_.services();
-  const auto verdict = services.shared_paths()->verdict_behind(tid, fd);
-  if (!verdict || verdict->coherence != mounts::Coherence::local) return false;
-  const std::string path = procfs::read_link(tid, fmt::format("fd/{}", fd));
-  return path.starts_with('/') && !mounts::is_removed(path) && !mounts::is_kernels(path) &&
-         !services.places->is_local(path) && !services.places->is_untied(path);
+bool OpenFiles::is_served(pid_t tid, int fd) const {
+  const auto shared = process_.services().shared_paths();
+  if (shared == nullptr) return false;
+  const auto verdict = shared->verdict_behind(tid, fd);
+  return !verdict || verdict->coherence != mounts::Coherence::local;
 }
 
 // No flush is due for such a file any more, and only a flush takes the process off its lists.
@@ -152,15 +150,12 @@ void OpenFiles::note_mapping(pid_t tid, int fd, int flags) {
   const auto file = files::glance(AT_FDCWD, link.c_str());
   if (!file || !S_ISREG(file->stx_mode) || file->stx_nlink == 0) return;
   const auto verdict = process_.services().shared_paths()->verdict_behind(tid, fd);
-  if (!verdict || (!verdict->keeps_pages && (flags & MAP_SHARED) == 0)) return;
   // Whatever its protection is now, mprotect may make it writable.
   const bool may_write = (flags & MAP_SHARED) != 0 && (procfs::flags_of(tid, fd) & O_ACCMODE) == O_RDWR;
-  if (verdict->keeps_pages) {
-    mapped_->hold(file->stx_ino, link, may_write ? Use::writing : Use::reading);
-    if (may_write) note_opening(/*is_for_writing=*/true);
-  } else if (may_write && may_be_served(tid, fd)) {
-    mapped_->hold(file->stx_ino, link, Use::serving);
-  }
+  if (!verdict || verdict->coherence == mounts::Coherence::local || !(verdict->keeps_pages || may_write))
+    return;
+  mapped_->hold(file->stx_ino, link, may_write ? Use::writing : Use::reading);
+  if (may_write) note_opening(/*is_for_writing=*/true);
   watch_mappings();
 }
 
@@ -274,7 +269,7 @@ void OpenFiles::begin(Sweep sweep) {
 void OpenFiles::abandon() {
   mapped_->release_unwritten();
   duty(Sweep::refresh) = {};
-  if (!mapped_->has_any(Use::serving)) duty(Sweep::flush) = {};
+  if (!mapped_->has_any(Use::writing)) duty(Sweep::flush) = {};
   stay();
 }
 
@@ -286,7 +281,7 @@ std::weak_ptr<void> OpenFiles::flush_and_wake() {
 }
 
 bool OpenFiles::flush_after_end() {
-  if (!ending_ && mapped_->has_any(Use::serving)) ending_ = flush_and_wake();
+  if (!ending_ && mapped_->has_any(Use::writing)) ending_ = flush_and_wake();
   return !ending_ || ending_->expired();
 }
 

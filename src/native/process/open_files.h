@@ -28,7 +28,7 @@ class OpenFiles {
   void note_fork(const OpenFiles& parents);
   void note_opening(bool is_for_writing);           // Before a call that may give it such a file.
   void note_mapping(pid_t tid, int fd, int flags);  // Before the mmap.
-  bool may_be_served(pid_t tid, int fd) const;      // To other machines, from this one's own disk.
+  bool is_served(pid_t tid, int fd) const;          // By a file server. True in any doubt.
   void note_removal(std::uint64_t device, std::uint64_t inode);  // Before one of its names goes.
   MappedFiles& mapped() { return *mapped_; }
   void tell_of_failed_refresh(int error);

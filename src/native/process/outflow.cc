@@ -1,5 +1,7 @@
 #include "native/process/outflow.h"
 
+#include <climits>
+
 #include "native/process/process.h"
 
 namespace vproc::native {
@@ -21,6 +23,9 @@ bool is_cautious(const Flow& flow) {
 bool Flow::is_busy() const {
   return streak >= least_streak && allowed > 0 && Clock::now() - last_write <= lull;
 }
+
+// On exact credit a pump holds one page, so writes that fill that are quicker when they are trapped.
+bool Flow::suits_pump() const { return !is_exact || (allowed > 0 && last_size < PIPE_BUF); }
 
 Outflow::Outflow(Services& services)
     : services_(services),
@@ -68,10 +73,16 @@ bool Outflow::admit(const Stream& stream, std::uint64_t size) {
   if (flow == nullptr) return false;
   const Instant now = Clock::now();
   flow->streak = now - std::exchange(flow->last_write, now) > Flow::lull ? 1 : flow->streak + 1;
-  if (flow->streak < Flow::least_streak) return false;
-  const bool fits = size <= bridge::largest_write_behind && std::cmp_less_equal(size, flow->allowed);
-  if (!fits) wish(*flow);
-  return fits;
+  flow->last_size = size;
+  if (flow->streak >= Flow::least_streak) {
+    if (size <= bridge::largest_write_behind && std::cmp_less_equal(size, flow->allowed)) return true;
+    wish(*flow);
+  }
+  if (flow->is_exact) {  // A write that waits for its answer takes the same room.
+    flow->allowed -= static_cast<std::int64_t>(size);
+    if (flow->sent_since_wish) *flow->sent_since_wish += static_cast<std::int64_t>(size);
+  }
+  return false;
 }
 
 void Outflow::write_behind(Process& writer, const Stream& stream, std::string_view data) {
@@ -131,12 +142,15 @@ void Outflow::on(const bridge::Allowance& allowance) {
   const auto found = flows_.find(allowance.stream);
   if (found == flows_.end() || !found->second->sent_since_wish) return;
   Flow& flow = *found->second;
+  const bool may_have_too_large_pump = allowance.is_exact && !flow.is_exact && flow.last_allowance > 0;
   flow.last_allowance = is_cautious(flow) ? std::min(allowance.bytes, cautious_allowance) : allowance.bytes;
   flow.allowed = flow.last_allowance - *std::exchange(flow.sent_since_wish, std::nullopt);
   flow.is_refused = allowance.bytes == 0;
+  flow.is_exact = allowance.is_exact;
   flow.answered_check = flow.sent_check;
   if (!flow.is_refused) flow.passed_check = std::max(flow.passed_check, allowance.check);
   if (flow.is_refused && allowance.check != 0) flow.streak = 0;
+  if (may_have_too_large_pump) services_.pumps.shut_pipes();
   check_if_due(flow);
   services_.pumps.on_allowance(flow);
 }

@@ -30,6 +30,8 @@ struct Flow {
   std::int64_t allowed = 0;  // A sweep may overdraw it.
   std::int64_t last_allowance = 0;
   std::uint64_t sent = 0;
+  std::uint64_t last_size = 0;                  // Of a trapped write.
+  bool is_exact = false;                        // See streams::Credit.
   bool is_refused = false;                      // By the daemon's last word.
   std::optional<std::int64_t> sent_since_wish;  // While the answer is awaited.
   // A *check* is a wish for which the daemon asks the stream's home. These are the numbers of the last ones.
@@ -37,6 +39,7 @@ struct Flow {
   Instant check_due_at;  // Until then the wanted one waits for more writers.
 
   bool is_busy() const;  // Its trapped writes are answered at once.
+  bool suits_pump() const;
   // Until then a pump's writers get little further ahead of the reader than on Linux.
   bool is_bulk() const { return sent >= 1 << 20; }
 };

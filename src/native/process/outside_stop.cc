@@ -19,7 +19,7 @@ void OutsideStop::on_run() {
     state_ = Shared{(*listener)->id};
     return process_.stop_by(signal);
   }
-  if (!is_shared_with_core() || process_.is_held()) return;
+  if (!is_shared_with_core() || process_.is_held_back()) return;
   const bool is_sigcont_on_its_way = (process_.self().pending() & bit_of(SIGCONT)) != 0;
   if (is_sigcont_on_its_way) return;
   state_ = None{};

@@ -59,8 +59,8 @@ void PipesInDoubt::note_leaver(Process& process) {
   if (leaving_threads_.size() >= most_unchecked) forget_ended_leavers();
   for (const auto& thread : process.threads()) {
     const pid_t tid = thread->tracee.tid();
-    leaving_threads_.push_back(
-        {tid, start_time_of(tid), services_.timers.now(), process.holds_kernel_pipe()});
+    leaving_threads_.push_back({tid, start_time_of(tid), services_.timers.now(), services_.timers.now(),
+                                process.holds_kernel_pipe()});
   }
 }
 
@@ -68,7 +68,7 @@ bool PipesInDoubt::has_leaver_with_pipe(Instant left_by) {
   forget_ended_leavers();
   return std::ranges::any_of(leaving_threads_, [&](const LeavingThread& thread) {
     return thread.has_pipe && thread.left_at <= left_by &&
-           services_.timers.now() - thread.left_at < patience_with_leaver;
+           services_.timers.now() - thread.runnable_at < patience_with_leaver;
   });
 }
 
@@ -80,10 +80,14 @@ bool PipesInDoubt::has_leavers() {
 }
 
 void PipesInDoubt::forget_ended_leavers() {
-  std::erase_if(leaving_threads_, [](const LeavingThread& thread) {
+  std::vector<LeavingThread> left;
+  for (LeavingThread& thread : leaving_threads_) {
     const char state = procfs::status(thread.tid).state;
-    return state == 'Z' || state == 'X' || start_time_of(thread.tid) != thread.start_time;
-  });
+    if (state == 'R') thread.runnable_at = services_.timers.now();
+    if (state != 'Z' && state != 'X' && start_time_of(thread.tid) == thread.start_time)
+      left.push_back(thread);
+  }
+  leaving_threads_ = std::move(left);
 }
 
 }  // namespace vproc::native

@@ -28,7 +28,8 @@ class PipesInDoubt {
   // descriptors until it has ended.
   void note_leaver(Process& process);
   bool has_leavers();
-  bool has_leaver_with_pipe(Instant left_by);  // But for one that takes so long that it may be stuck.
+  // But for one that the kernel has kept asleep for a second. One that only lacks a processor counts.
+  bool has_leaver_with_pipe(Instant left_by);
 
  private:
   void review();
@@ -43,7 +44,7 @@ class PipesInDoubt {
   struct LeavingThread {
     pid_t tid = 0;
     std::uint64_t start_time = 0;  // IDs are reused.
-    Instant left_at;
+    Instant left_at, runnable_at;
     bool has_pipe = false;
   };
   std::vector<LeavingThread> leaving_threads_;

@@ -8,7 +8,6 @@
 
 #include "base/invariant.h"
 #include "native/calls/calls.h"
-#include "native/calls/unheard_losses.h"
 #include "native/move/departure.h"
 #include "native/move/setting.h"
 #include "native/move/shell_exec.h"
@@ -158,10 +157,7 @@ void Process::on_compared(bool is_alike) {
   self_->wake();
 }
 
-bool Process::may_report_end() {
-  return services_->shared_watches.have_had_last_look(self_->pid()) && !services_->pumps.hold_up(*this) &&
-         open_files.flush_to_leave();
-}
+bool Process::may_report_end() { return !services_->pumps.hold_up(*this) && open_files.flush_to_leave(); }
 
 void Process::pace() {
   const bool was_paused = throttle_.is_paused();
@@ -346,11 +342,18 @@ void Process::kill_by(int signal) {
 
 bool Process::finish() {
   give_up_databases();
+  for (const auto& bytes : std::exchange(undelivered, {})) {
+    if (!bytes->empty())
+      self_->add_notice(
+          {"a program has ended without the input that its failed read or splice had taken from a pipe, and "
+           "other readers may have missed that"});
+  }
   services_->inflow.close(self_->key());
   if (is_running()) {
     kill_real();
     return false;
   }
+  first_openings.clear();
   std::erase_if(orphaned_calls_, [](const Io& io) { return !io.holds_up(); });
   if (!open_files.flush_after_end() || !orphaned_calls_.empty()) return false;
   services_->own_terminals.on_exit(self_->pid());
@@ -384,10 +387,9 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
     if (departure_ || lineage.loan || is_killed_ || is_in_respite()) return {not_yet};
-    if (is_running() && !may_be_executing() && !services_->close_watchers.are_known_for(real_pid())) {
-      wake_within(respite);
-      return {not_yet};
-    }
+    const bool could_be_disturbed = !is_placing() && !stopped_ && !is_in_hand() && !may_be_executing();
+    if (std::string why = could_be_disturbed ? obstacle_before_stop(*this) : ""; !why.empty())
+      return {Freeze::State::refused, std::move(why)};
     freezing_ = true;
     revise_will();
     services_->inflow.close(self_->key());
@@ -424,7 +426,7 @@ bool Process::lends_to_stuck_child() const {
          });
 }
 
-// A JVM, for one, keeps looking at its cgroup's files.
+// A program may have a file in /proc open for only a moment.
 Pproc::Freeze Process::give_respite() {
   const int given = respites_.given + 1;
   thaw();
@@ -518,7 +520,6 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
   if (!is_leader) retire(thread);
   while (is_leader && !threads_.empty()) retire(*threads_.back());
   if (is_leader) end_ = end;
-  if (is_leader) calls::report_unheard_loss(*this, end.status);
   if (is_leader) open_files.abandon();
   if (is_leader && !(startup_ && startup_->could_not_execute()) && may_report_end()) self_->exit(end.status);
   self_->wake();
@@ -561,10 +562,12 @@ std::set<Direction> Process::ends_held_of(const procfs::Inode& pipe) const {
 }
 
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
+  if (threads_.size() == 1 && !lineage.shares_state) procfs::note_still(real_pid());
   lineage.holds_kernel_pipe.reset();
   services_->inflow.close(self_->key());
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
+  if (accounts.script && !accounts.script->was_opened) child->accounts.script = accounts.script;
   child->pumps = {.held = pumps.held, .are_watched = pumps.are_watched};
   child->owed = {.trapped = owed.trapped, .traps_all = owed.traps_all};
   child->traits.outputs = std::min(traits.outputs, OutputState::recalled);
@@ -572,7 +575,11 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->circle = circle;
   child->testator.inherit_files(testator);
   child->binary_ = binary_;
+  if (detour == nullptr) detour = std::make_shared<Detour>();
+  child->detour = detour;
   child->open_files.note_fork(open_files);
+  child->first_openings.inherit(first_openings);
+  first_openings.drop_closed();
   child->shared_ranges.listed = shared_ranges.listed;
   child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.role = Role::ordinary;
@@ -606,7 +613,9 @@ void Process::revise_will() {
 void Process::on_executed() {
   testator.forget_files();
   while (threads_.size() > 1) retire(*threads_.back());
+  procfs::note_still(real_pid());
   binary_.clear();
+  detour.reset();
   threads_.front()->io = {};
   threads_.front()->unanswered = {};
   threads_.front()->wants_trap = false;
@@ -622,6 +631,7 @@ void Process::on_executed() {
   traits.protection_keys = 0;
   traits.overwritten_library_pages.clear();
   accounts.copied_again = 0;
+  accounts.has_first_thread_left = threads_.front()->is_exiting = false;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();
   traits.role = waits_for_room || runs_vsh(*this) ? Role::to_be_managed : Role::ordinary;
@@ -646,7 +656,7 @@ void Process::on_executed() {
     accounts.uncompared = {.path = before.missing_program, .is_missing = true};
     return;
   }
-  const bool is_tied = services_->places && note_program(before, seat != self_->node());
+  const bool is_tied = services_->places && note_program(before, seat != self_->node() && !waits_for_room);
   if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (waits_for_room) return;  // It waits beside its parent.
   if (accounts.uncompared && accounts.uncompared->resolved_on != no_node) {
@@ -695,7 +705,7 @@ Process::Reply Process::ask(const std::function<void()>& start_call) {
 std::optional<IoResult> Process::poll_terminal(Thread& thread) {
   if (!can_ask() && !thread.io.awaits_core()) return std::nullopt;
   // A process that is held is sent no signal, and its call would bring one after another.
-  const bool is_kept_back = is_held() && (self_->pending() & (bit_of(SIGTTIN) | bit_of(SIGTTOU))) != 0;
+  const bool is_kept_back = is_held_back() && (self_->pending() & (bit_of(SIGTTIN) | bit_of(SIGTTOU))) != 0;
   if (is_kept_back || signals_.state().sent == SIGTTIN || signals_.state().sent == SIGTTOU)
     thread.io.interrupt();
   const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());

@@ -8,6 +8,7 @@
 
 #include "native/move/cut_connections.h"
 #include "native/process/device_numbers.h"
+#include "native/process/first_openings.h"
 #include "native/process/interrupt_state.h"
 #include "native/process/open_files.h"
 #include "native/process/outside_stop.h"
@@ -57,10 +58,9 @@ enum class OutputState : std::uint8_t { none, lent, recalled, returning };
 // Those of ours that a real process has besides its main one. A copy that a move makes begins without them.
 struct ExtraFilters {
   std::uint8_t count = 0;
-  bool opens = false;        // Its session may have its own terminal: calls/terminal.cc.
-  bool closes = false;       // It has locked a shared file: calls/added_filters.cc.
-  bool protections = false;  // It may make a mapping of a shared file writable: calls/file_locks.cc.
-  DistantKinds logs;         // It has opened a log that is kept elsewhere: calls/logs.cc.
+  bool opens = false;   // Its session may have its own terminal: calls/terminal.cc.
+  bool closes = false;  // It has locked a shared file: calls/added_filters.cc.
+  DistantKinds logs;    // It has opened a log that is kept elsewhere: calls/logs.cc.
 };
 
 // Those that have a proxy, and no filter yet: calls/watching.cc.
@@ -72,6 +72,7 @@ struct SteppedNumbers {
 // What a move must look for, since /proc shows it too slowly or not at all. The calls that cause it note it.
 struct MoveHints {
   bool semaphore = false;  // An eventfd of that kind. Before Linux 6.5, /proc does not tell.
+  bool packets = false;    // A pipe of them. Only its write end shows that.
   bool advice = false;     // On some mapping, since the last exec.
 };
 
@@ -80,6 +81,19 @@ enum class Role : std::uint8_t {
   ordinary,
   to_be_managed,    // It is vsh, or must wait for room, and none of it has run.
   lists_processes,  // It is a tool that does so, and /proc is not the job's own.
+};
+
+struct MemoryPolicy {
+  static constexpr std::uint64_t most_nodes = 1024;  // As in Linux.
+  int mode = 0;
+  std::array<std::uint64_t, most_nodes / 64> nodes{};
+};
+
+// What it or an ancestor has chosen that lasts through an exec, and that only the call shows: calls/pins.cc
+struct Choices {
+  std::vector<std::array<std::uint64_t, 5>> options;  // The arguments of each such prctl, in order.
+  std::vector<MemoryPolicy> memory_policy;            // The last, if any.
+  bool has_class = false;                             // Of scheduling. Otherwise an idle one is the daemon's.
 };
 
 // What a child inherits.
@@ -98,12 +112,13 @@ struct Traits {
   bool has_changed_user = false;     // calls/identity.cc
   bool has_own_filter = false;       // calls/added_filters.cc
   bool is_in_pid_namespace = false;  // Of the job's making: calls/family.cc
+  bool may_have_namespace = false;   // Of its own making or choice: calls/family.cc
   MoveHints hints;
+  Choices choices;
   ExtraFilters filters;
   PseudoTerminals terminals;
   Watched watched;
   OwnAnswers own_answers;
-  SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
   BackgroundShell background_shell;
   Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
   DeviceNumbers devices;
@@ -154,6 +169,7 @@ struct Accounts {
   Usage before_moves, children;
   int parent_death_signal = 0;
   bool is_subreaper = false;
+  bool has_first_thread_left = false;  // As the program sees it: calls/first_thread.cc
   // Its parent may take it for a child that ends with another signal than SIGCHLD. An exec makes that untrue,
   // and the new program does not begin until the parent knows.
   enum class KnownAs : std::uint8_t { child, clone, executed_clone } known_as = KnownAs::child;
@@ -169,8 +185,7 @@ struct Accounts {
   std::uint64_t nameless_bytes = 0;            // That it sent of nameless files.
   std::vector<std::string> refused_databases;  // It waited in vain for these, and has not got in since.
   int trips_to_map = 0;                        // To where its job maps a file, since it last mapped one.
-  // It is a bash that has collected a lost need which its script has not waited for: calls/unheard_losses.cc
-  enum class UnheardLoss : std::uint8_t { none, until_it_waits, for_good } unheard_loss = UnheardLoss::none;
+  Box<SubmittedScript> script;                 // calls/submitted_script.cc
 };
 
 // After vfork, a child runs in its parent's memory.
@@ -224,18 +239,23 @@ class Process final : public Pproc {
   OutsideStop outside_stop{*this};
   CutConnections cut_connections;
   OpenFiles open_files{*this};
+  FirstOpenings first_openings{*this};
+  Zygote::FilterLoan filter_loan;
   HeldPumps pumps;
   SteppedNumbers stepped;
   OwedReader owed;
   Testator testator;
+  std::shared_ptr<Detour> detour;  // With the other forks of its program.
   Circle circle = Circle::none;
   // Until they have returned, which after vfork is when the child has executed a program.
   int clones_under_way = 0;
   int solitary_calls = 0;                // While one is under way, the other threads are held.
   std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
   FileQuest file_quest;
+  bool must_go_home = false;           // Its call fails unless it can be moved to the home of a descriptor.
   std::vector<Stream> locked_streams;  // See calls/stream_locks.cc.
   SharedRanges shared_ranges;
+  std::set<std::shared_ptr<const std::string>> undelivered;  // Of each proxy on which its call has failed.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
@@ -263,7 +283,7 @@ class Process final : public Pproc {
   bool is_stuck_before_exec() const;
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
-  bool is_held() const {
+  bool is_held_back() const {
     return stopped_ || freezing_ || errand_ != Errand::none || traits.role == Role::to_be_managed ||
            throttle_.is_paused() || accounts.known_as == Accounts::KnownAs::executed_clone ||
            accounts.uncompared || solitary_calls != 0;

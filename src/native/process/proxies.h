@@ -50,7 +50,9 @@ class Proxy {
   std::multiset<Vproc*> pollers;
   std::uint64_t writes = 0;  // To a regular file, so far.
   Instant counted_since;     // The latest of those.
-  int readers = 0;           // The trapped reads that are under way.
+  // Taken from the stream for a call that then failed. The next read or splice on this node gets them first.
+  std::shared_ptr<std::string> undelivered = std::make_shared<std::string>();
+  int readers = 0;  // The trapped reads that are under way.
   // What the path of a regular file leads to on this machine.
   struct Lookup {
     Instant begun;

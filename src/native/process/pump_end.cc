@@ -84,7 +84,7 @@ void take_pages(int end, Taken& taken) {
 // Writers may refill the pipe between any two calls.
 template <class Finish>
 bool empty_and_shrink(int end, Taken& taken, Finish finish) {
-  const int most_taken = 2 * std::max<int>(fcntl(end, F_GETPIPE_SZ), first_capacity);
+  const int most_taken = 2 * fcntl(end, F_GETPIPE_SZ);
   for (int tries = 0; tries < most_tries && std::cmp_less(taken.size(), most_taken); ++tries) {
     take_pages(end, taken);
     if (fcntl(end, F_SETPIPE_SZ, page) > 0 && finish()) return true;

@@ -15,14 +15,14 @@ std::string part_written_by(const Thread& thread, const Proxy& terminal) {
 }  // namespace
 
 // A thread that a file server keeps, or that has ended ahead of its process, does not stop. Nor does it
-// write.
+// write. One that has stopped is awaited until we have heard of that, since its write may have to be undone.
 bool Interruptions::are_over() {
-  constexpr int quick_looks = 8;
+  constexpr int quick_looks = 8, looks_at_the_stopped = 256;
   const bool is_slow = ++looks_ > quick_looks;
   std::erase_if(threads_, [&](const auto& thread) {
     if (thread.second.expired() || !is_slow) return thread.second.expired();
     const char state = procfs::status(thread.first).state;
-    return state != 'R' && state != 'S';
+    return state == 't' ? looks_ > looks_at_the_stopped : state != 'R' && state != 'S';
   });
   return threads_.empty();
 }

@@ -24,7 +24,10 @@ constexpr int most_empty_openings = 3;
 
 static_assert(pump_end::bulk_capacity == bridge::largest_write_behind);
 
+// A pump is plugged when it has overdrawn by up to three times its capacity, and plugging and halting take up
+// to five more. Exact credit leaves half of a pipe for that.
 std::size_t capacity_for(const Flow& flow) {
+  if (flow.is_exact) return PIPE_BUF;
   return flow.is_bulk() ? pump_end::bulk_capacity : pump_end::first_capacity;
 }
 
@@ -344,6 +347,7 @@ void Pumps::tend_asking(Pump& pump) {
     if (waited >= patience_with_home) halt(pump);
     return;
   }
+  if (!flow.suits_pump()) return halt(pump);
   holders_of(pump).hold_kernel_pipe();  // That cannot be seen once they have ended.
   const auto unplug = [capacity = capacity_for(flow)](int end) {
     pump_end::widen(end, capacity);
@@ -364,7 +368,9 @@ bool Pumps::make_way_for(Pump& pump) {
   bool is_free = true;
   for (const PumpId id : std::set(flowing_)) {
     Pump& other = pumps_.at(id);
-    if (flowing_.size() < bridge::most_open_pumps && !holders_of(pump).may_influence(holders_of(other)))
+    const bool shares_overdraft = other.flow == pump.flow && pump.flow->is_exact;
+    if (flowing_.size() < bridge::most_open_pumps && !shares_overdraft &&
+        !holders_of(pump).may_influence(holders_of(other)))
       continue;
     if (other.is_terminal()) halt(pump);
     const bool has_had_turn = other.empty_openings == 0 || Clock::now() - other.since >= turn;
@@ -490,7 +496,8 @@ void Pumps::begin_to_watch(Pump& pump) {
 void Pumps::tend_watched(Pump& pump) {
   if (pump.is_retired || pump.is_nonblocking) return;
   if (!pump.proxy->is_at_rest()) return tend_after(pump, watch_review);
-  const bool is_busy = !pump.is_terminal() && pump.flow && pump.flow->is_busy() && !awaits_flush(pump);
+  const bool is_busy = !pump.is_terminal() && pump.flow && pump.flow->is_busy() && pump.flow->suits_pump() &&
+                       !awaits_flush(pump);
   if (!is_busy && !pump.is_terminal() && Clock::now() - pump.since < watch_time)
     return tend_after(pump, watch_time);
   if (pump.is_terminal() && (pump.flow->allowed <= 0 || pump.flow->is_refused)) {

@@ -88,7 +88,7 @@ void RemovedFiles::ask() {
   std::vector<std::uint64_t> inodes(std::min(kept_.size(), most_in_question));
   for (std::size_t i = 0; i < inodes.size(); ++i) inodes[i] = kept_[i].inode;
   procview::Ask question;
-  question.adjustment = {.call = who_has_files, .input = encode(inodes)};
+  question.adjustment = {.call = who_has_files, .input = encode(inodes), .is_about_files = true};
   auto answered = services_.make_token([this, asked = inodes.size()] { release_unused(asked); });
   reply_ = services_.adjustments.start(std::move(question), [answered] {});
 }

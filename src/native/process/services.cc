@@ -59,6 +59,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
     note_if_on_model(start.is_model);
+    if (start.has_spread) shared_watches.note_spread();
     if (!start.is_model) file_comparisons.note_start(start.process, start.tags);
     if (start.uses_job_control) outflow.note_job_control();
     may_copy_ahead = start.may_copy_ahead;
@@ -66,6 +67,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     if (!process) process = std::make_unique<RemoteVproc>(*this, start.process);
     process->on(std::move(start));
   });
+  channel.on<bridge::Spread>([this](const bridge::Spread&) { shared_watches.note_spread(); });
   channel.on<bridge::StrayTaken>([this](const bridge::StrayTaken& taken) { proxies.on(taken); });
   channel.on<bridge::FileNamed>(std::bind_front(&Services::check_name, this));
   channel.on<bridge::KeeperFound>([this](const bridge::KeeperFound& found) { streams.on(found); });
@@ -151,19 +153,20 @@ bool Services::is_fifo_to_neighbour(pid_t tid, int fd) const {
 // A program that is starting may be about to get an end. One that runs may be giving its end another number,
 // so we look twice.
 void Services::find_users(const bridge::FindPipeUsers& question) {
-  if (question.is_about_opening)
-    return daemon.tell(bridge::PipeUsers{
-        .id = question.id, .has_reader = false, .has_writer = may_have_opening(*this, question.descriptor)});
   const auto pipe = procfs::inode_behind(procfs::self, question.descriptor);
   std::set<Direction> ends;
+  std::vector<bridge::Key> readers;
   for (const auto& [self, process] : processes) {
-    if (!pipe || process->is_starting()) ends = {Direction::in, Direction::out};
-    for (int look = 0; look < 2 && ends.size() < 2; ++look) ends.merge(process->ends_held_of(*pipe));
+    std::set<Direction> held;
+    if (!pipe || process->is_starting()) held = {Direction::in, Direction::out};
+    for (int look = 0; look < 2 && held.size() < 2; ++look) held.merge(process->ends_held_of(*pipe));
+    if (pipe && held.contains(Direction::in)) readers.push_back(process->self().key());
+    ends.merge(held);
   }
   const bool has_leavers = question.is_about_leavers && pipes_in_doubt.has_leavers();
   if (question.is_about_leavers) proxies.drop_closed_files();
   daemon.tell(bridge::PipeUsers{question.id, ends.contains(Direction::in), ends.contains(Direction::out),
-                                has_leavers});
+                                has_leavers, std::move(readers)});
 }
 
 // The thread's opens may not be trapped.
@@ -261,6 +264,7 @@ void Services::turn() {
     RemoteVproc* process = find(key);
     if (process != nullptr && !process->step()) forget(key);
   }
+  procfs::forget_all_still();
   agent.channel().flush_if_due();
   will_turn_ = false;
   if (!runnable_.empty() || (tracer_ && tracer_->has_news())) turn_soon();

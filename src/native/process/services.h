@@ -97,7 +97,7 @@ struct Services {
   std::set<procfs::Inode> near_logs;  // Kept here, where a program has set O_APPEND without O_DSYNC.
   std::set<procfs::Inode>
       given_to_strangers;  // Through a socket. We cannot see whether they still have them.
-  CloseWatchers close_watchers{agent, timers};
+  CloseWatchers close_watchers{agent};
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;

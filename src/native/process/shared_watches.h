@@ -1,17 +1,11 @@
-// inotify reports only what is done on its own machine. So the agent watches the same shared paths as its
-// programs, and also looks at them. A change with no event is another machine's, and fails the job of a
-// program that has asked to hear of such changes.
+// inotify reports only what its own machine's kernel does. On a file server that is all of a job's changes
+// only until the job *spreads*: until a process of it runs on another node, or another node keeps one of its
+// logs. So a watch there is refused once the job has spread, and a job that spreads under one fails.
 #pragma once
 
+#include <cstdint>
 #include <map>
-#include <memory>
-#include <set>
 #include <string>
-
-#include "base/errnos.h"
-#include "base/ids.h"
-#include "base/timers.h"
-#include "os/fd.h"
 
 namespace vproc::native {
 
@@ -19,46 +13,16 @@ struct Services;
 
 class SharedWatches {
  public:
-  struct Request {
-    Pid watcher;
-    int instance = -1;  // The watcher's descriptor.
-    std::string path;
-    std::uint32_t mask = 0;
-    auto operator<=>(const Request&) const = default;
-  };
+  explicit SharedWatches(Services& services) : services_(services) {}
 
-  explicit SharedWatches(Services& services);
-
-  // `done` learns whether the path is on a file server.
-  void add(const Request& request, std::function<void(bool)> done);
-  // For a program that has ended. It is woken once its paths have had a last look.
-  bool have_had_last_look(Pid watcher);
+  bool has_spread() const { return has_spread_; }
+  void add(std::uint64_t inode, std::string path);  // The kernel has made the watch.
+  void note_spread();
 
  private:
-  // By name, and for a watched file under the empty one. A stamp changes with a file's bytes.
-  using Stamps = std::map<std::string, std::uint64_t>;
-  struct Watch {
-    int number = -1;  // In `events_`.
-    std::uint64_t inode = 0;
-    Stamps stamps;
-    // Names that events have explained, each with the looks for which that still holds.
-    std::map<std::string, int> heard;
-    std::set<std::string>
-        suspects;  // They had changed at the last look, and their events may have been late.
-    Instant due;
-    bool is_being_looked_at = false;
-    int last_looks = 0;  // Those that have begun since its watcher ended.
-  };
-
-  static OrErrno<Stamps> stamps_of(const Request& request);
-  void look();
-  void take_events();
-  void judge(const Request& request, const OrErrno<Stamps>& stamps);
-
   Services& services_;
-  std::shared_ptr<os::Fd> events_;
-  std::map<Request, Watch> watches_;
-  Timer timer_;
+  std::map<std::uint64_t, std::string> paths_;  // By inode. Some may be watched no longer.
+  bool has_spread_ = false;
 };
 
 }  // namespace vproc::native

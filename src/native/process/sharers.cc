@@ -1,6 +1,8 @@
 #include "native/process/sharers.h"
 
+#include <fcntl.h>
 #include <linux/kcmp.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -66,6 +68,27 @@ bool is_open_elsewhere(const Process& process, std::uint64_t inode, std::string_
          });
 }
 
+bool is_fed_alone(const Process& process, int fd) {
+  const pid_t pid = process.real_pid();
+  const auto pipe = procfs::inode_behind(pid, fd);
+  if (!pipe || pipe->type != S_IFIFO || process.services().proxies.find(*pipe) != nullptr) return false;
+  const RealFd end = RealFd::borrow(pid, fd);
+  const auto holds_data = [&end] {
+    int size = 0;
+    return ioctl(end.get(), FIONREAD, &size) == 0 && size > 0;
+  };
+  if (!holds_data() || procfs::read_link(pid, fmt::format("fd/{}", fd)).starts_with('/')) return false;
+  bool has_other = false;
+  const auto look = [&](pid_t holder, int its_fd) {
+    has_other |= procfs::inode_behind(holder, its_fd) == pipe &&
+                 (procfs::flags_of(holder, its_fd) & O_ACCMODE) != O_WRONLY;
+  };
+  for (const int home : process.services().streams.homes()) look(procfs::self, home);
+  const auto may_read = [&](const Process& other) { return !look_at_descriptors(other, look) || has_other; };
+  // A loop may have read the rest of its list, and closed it, before we came to look at it.
+  return !has_other && !any_other(process, may_read) && holds_data();
+}
+
 // An execve that waits for a file server holds up a look at the process's mappings.
 bool is_mapped_elsewhere(const Process& process, std::uint64_t inode, std::string_view name) {
   return any_other(process, [&](const Process& other) {
@@ -94,23 +117,6 @@ bool is_open_in_proc(const Process& process) {
     });
     return is_open;
   });
-}
-
-// kcmp would wait for an execve. A program may be giving its descriptor another number, so we look twice.
-bool may_have_opening(const Services& services, int ours) {
-  const auto file = procfs::inode_behind(procfs::self, ours);
-  const auto may_have_it = [&](const auto& entry) {
-    const Process& process = *entry.second;
-    if (process.is_starting()) return true;
-    bool has_it = false;
-    const auto look = [&](pid_t tid, int fd) {
-      has_it |= procfs::inode_behind(tid, fd) == file &&
-                (process.may_be_executing() || syscall(SYS_kcmp, getpid(), tid, KCMP_FILE, ours, fd) <= 0);
-    };
-    return process.is_running() &&
-           (!look_at_descriptors(process, look) || !look_at_descriptors(process, look) || has_it);
-  };
-  return !file || std::ranges::any_of(services.processes, may_have_it);
 }
 
 }  // namespace vproc::native

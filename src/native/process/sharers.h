@@ -23,11 +23,11 @@ bool look_at_descriptors(const Process& process, const std::function<void(pid_t 
 bool is_open_elsewhere(const Process& process, std::uint64_t inode, std::string_view name);
 bool is_mapped_elsewhere(const Process& process, std::uint64_t inode, std::string_view name);
 
+// Whether the descriptor is a pipe's only reading end, and that holds data.
+bool is_fed_alone(const Process& process, int fd);
+
 // Whether another program has one of its files in the machine's /proc open, which would end with the
 // original.
 bool is_open_in_proc(const Process& process);
-
-// Whether any program has the very opening that is behind this descriptor of the agent's, or cannot be seen.
-bool may_have_opening(const Services& services, int ours);
 
 }  // namespace vproc::native

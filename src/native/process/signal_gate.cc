@@ -1,5 +1,7 @@
 #include "native/process/signal_gate.h"
 
+#include <fcntl.h>
+#include <linux/futex.h>
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -15,13 +17,13 @@ constexpr SignalMask core_signals = bit_of(SIGQUIT) | bit_of(SIGILL) | bit_of(SI
                                     bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGSEGV) | bit_of(SIGXCPU) |
                                     bit_of(SIGXFSZ) | bit_of(SIGSYS);
 
-// A handler may leave by longjmp, or wait for another signal, and neither always shows.
-constexpr Duration asleep_outside_handler = 20ms;
-constexpr Duration longest_handler = 1s;
+constexpr Duration longest_turn = 10ms;  // Of processor time.
+// A virtual machine's stall can be charged to the thread that it stopped, all at once. So one look counts
+// for no more than this, and a handler's turn ends only when it has been seen at work three times.
+constexpr Duration most_used_between_looks = 4ms;
+// A handler may sleep in a harmless call, leave by longjmp, or wait for the signal that it masks.
+constexpr Duration longest_wait = 1s, wait_of_fatal_signal = 100ms;
 constexpr Duration longest_poll = 100ms;
-constexpr std::size_t most_handlers = 64;
-// A fatal signal waits only so that a handler ahead of it gets its turn: this much processor time, or sleep.
-constexpr Duration handlers_turn = 10ms, handlers_nap = 100ms;
 
 Duration processor_time(pid_t process) {
   clockid_t clock = 0;
@@ -32,15 +34,32 @@ Duration processor_time(pid_t process) {
 
 // Other threads may be running while the handler's own starves.
 Duration time_used_for(const Process& process, const SignalGate::State& state) {
-  const Thread* thread = !state.handlers.empty() ? process.find_thread(state.thread) : nullptr;
+  const Thread* thread = state.depth != 0 ? process.find_thread(state.thread) : nullptr;
   if (thread == nullptr || process.threads().size() == 1) return processor_time(process.real_pid());
-  constexpr std::size_t user_time = 11, system_time = 12;  // Among the fields that follow the name.
-  const std::string text =
-      procfs::read(process.real_pid(), fmt::format("task/{}/stat", thread->tracee.tid()));
-  const auto fields = procfs::split(std::string_view(text).substr(text.rfind(')') + 1), ' ');
-  if (fields.size() <= system_time) return {};
-  const auto ticks = procfs::field(fields[user_time], "") + procfs::field(fields[system_time], "");
-  return static_cast<std::int64_t>(ticks) * Duration(1s) / sysconf(_SC_CLK_TCK);
+  const std::string name = fmt::format("task/{}/schedstat", thread->tracee.tid());
+  return Duration(procfs::field(procfs::read(process.real_pid(), name), ""));
+}
+
+// The signals whose present handlers may never run once the call has been made.
+SignalMask signals_at_stake(const Process& process, const Tracee& tracee, const Registers& call) {
+  switch (call.call()) {
+    case SYS_exit:
+    case SYS_exit_group:
+    case SYS_execve:
+    case SYS_execveat:
+    case SYS_tkill: return ~SignalMask{0};
+    case SYS_kill:
+    case SYS_tgkill: {
+      const bool may_be_own = call.int_arg(0) <= 0 || std::cmp_equal(call.int_arg(0), process.own_pid());
+      return may_be_own ? ~SignalMask{0} : 0;
+    }
+    case SYS_rt_sigaction: {
+      const bool resets =
+          is_signal(call.int_arg(0)) && tracee.load<Address>(call.arg(1)) == Address{0};  // SIG_DFL
+      return resets ? bit_of(call.int_arg(0)) : 0;
+    }
+    default: return 0;
+  }
 }
 
 bool has_fatal(SignalMask signals, const procfs::ThreadStatus& status) {
@@ -60,6 +79,13 @@ bool is_packed(const siginfo_t& info) {
   return info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark;
 }
 
+int code_of(const SignalInfo& info) { return info.form.is_for_first_thread ? SI_TKILL : SI_USER; }
+
+bool has_value(int code) { return code < 0 && code != SI_TKILL; }
+
+// So the kernel gives a signal whose details it could not queue, since its user had too many pending.
+bool is_bare(const siginfo_t& info) { return info.si_code == SI_USER && info.si_pid == 0; }
+
 Status status_in(const siginfo_t& of_child) {
   switch (of_child.si_code) {
     case CLD_EXITED: return Status::exited(of_child.si_status);
@@ -76,6 +102,38 @@ bool may_be_fences(const siginfo_t& info, const Process& process) {
 }
 
 }  // namespace
+
+bool is_harmless(const Process& process, const Tracee& tracee, const Registers& call) {
+  // What a handler needs to log its signal, or to pass it on.
+  constexpr std::array always{SYS_rt_sigreturn,
+                              SYS_rt_sigprocmask,
+                              SYS_sigaltstack,
+                              SYS_write,
+                              SYS_writev,
+                              SYS_pwrite64,
+                              SYS_sendto,
+                              SYS_sendmsg,
+                              SYS_fstat,
+                              SYS_lseek,
+                              SYS_close,
+                              SYS_getpid,
+                              SYS_gettid,
+                              SYS_getuid,
+                              SYS_clock_gettime,
+                              SYS_brk,
+                              SYS_getrandom,
+                              SYS_rt_sigqueueinfo,
+                              SYS_rt_tgsigqueueinfo};
+  switch (call.call()) {
+    case SYS_kill:
+    case SYS_tgkill:
+    case SYS_rt_sigaction: return (signals_at_stake(process, tracee, call) & process.self().pending()) == 0;
+    case SYS_futex: return (call.int_arg(1) & FUTEX_CMD_MASK) == FUTEX_WAKE;
+    case SYS_openat: return (call.int_arg(2) & O_ACCMODE) == O_WRONLY;
+    case SYS_newfstatat: return (call.int_arg(3) & AT_EMPTY_PATH) != 0;
+    default: return std::ranges::count(always, call.call()) != 0;
+  }
+}
 
 bool is_ignored(int signal, const procfs::ThreadStatus& status) {
   return (status.ignored & bit_of(signal)) != 0 ||
@@ -104,7 +162,7 @@ siginfo_t pack_signal(const SignalInfo& info, int code) {
     std::tie(code, status) = describe_child(*info.child);
     packed.si_value = std::bit_cast<sigval>(ChildTimes{info.user_ticks, info.system_ticks});
   } else if (info.value) {
-    code = SI_QUEUE;
+    code = info.form.code < 0 ? info.form.code : int{SI_QUEUE};
     packed.si_value = std::bit_cast<sigval>(*info.value);
   }
   packed.si_errno = packed_mark << 16 | status << 8 | static_cast<std::uint8_t>(code);
@@ -124,7 +182,7 @@ void SignalGate::take_over() {
 
 // A thread on its way back into a call has a mask that is not its own.
 bool SignalGate::is_shut() const {
-  return forks_under_way > 0 || process_.is_held() ||
+  return forks_under_way > 0 || process_.is_held_back() ||
          std::ranges::any_of(process_.threads(), &Thread::is_wound_back);
 }
 
@@ -139,7 +197,6 @@ void SignalGate::deliver() {
   Vproc& self = process_.self();
   while (self.pending() != 0 && !is_shut()) {
     if (keeps_stop_for_exec()) return process_.wake_within(longest_poll);
-    forget_left_handlers();  // First, or the mask of one that has just left would seem to be the program's.
     const procfs::ThreadStatus status = read_status();
     if (!status.has_memory) return;  // It has exited, and we are about to hear with which status.
     const std::optional<SignalInfo> next = must_wait(status) ? std::nullopt : take_next(status);
@@ -149,6 +206,10 @@ void SignalGate::deliver() {
       if (handler != nullptr && handler->is_leaving_handler && !handler->is_caught()) handler->hold();
       const Duration waited = process_.services().timers.now() - since_;
       return process_.wake_within(std::clamp<Duration>(waited / 2, 1ms, longest_poll));
+    }
+    if (next->form.is_for_first_thread && process_.threads().size() > 1) {
+      send_to(*process_.threads().front(), *next);
+      continue;
     }
     if (is_surely_fatal(next->signal, status)) return process_.kill_by(next->signal);
     send(*next, status);
@@ -160,8 +221,9 @@ std::optional<SignalInfo> SignalGate::take_next(const procfs::ThreadStatus& stat
   // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.
   SignalMask wanted = ~status.pending_for_process | bit_of(SIGCHLD);
   if (sigcont_ && is_fence_unreported()) wanted &= ~bit_of(SIGCONT);
+  const Thread* handler = state_.depth != 0 ? process_.find_thread(state_.thread) : nullptr;
   const SignalMask masked =
-      state_.handlers.empty() ? 0 : status.blocked & ~state_.handlers.front().blocked & ~bit_of(SIGCHLD);
+      handler != nullptr ? status_of(*handler, status).blocked & ~state_.outer_mask & ~bit_of(SIGCHLD) : 0;
   state_.is_next_masked = false;
   // The handler is about to fork or get news, which a program that has been killed must not do.
   if ((self.pending() & masked) == 0 || has_fatal(self.pending(), status)) return self.take_signal_in(wanted);
@@ -182,9 +244,9 @@ bool SignalGate::could_be_noticed(int signal) const {
 }
 
 bool SignalGate::is_due(const Thread& thread) const {
-  if (process_.self().pending() == 0 || (state_.is_next_masked && !state_.handlers.empty())) return false;
+  if (process_.self().pending() == 0 || state_.is_next_masked) return false;
   const SignalMask unblocked = process_.self().pending() & ~thread.tracee.blocked();
-  if (unblocked == 0 || !awaits_handler()) return unblocked != 0;
+  if (unblocked == 0 || state_.turn == 0) return unblocked != 0;
   const procfs::ThreadStatus status = read_status();
   for (int signal = 1; signal <= max_signal; ++signal) {
     if ((unblocked & bit_of(signal)) != 0 && !is_ignored(signal, status)) return true;
@@ -201,16 +263,30 @@ bool SignalGate::has_unblocked(const Thread& thread, int signal) const {
 }
 
 bool SignalGate::keeps_back() const {
-  return process_.self().pending() != 0 && (state_.sent != 0 || awaits_handler());
+  return process_.self().pending() != 0 && (state_.sent != 0 || state_.turn != 0 || state_.is_next_masked);
 }
 
-bool SignalGate::awaits_handler() const {
-  return !state_.handlers.empty() && !state_.handlers.back().may_be_interrupted;
+void SignalGate::end_turn_of(const Thread& thread) {
+  if (state_.thread == thread.id) state_.turn = 0;
 }
 
-void SignalGate::stop_waiting_for(const Thread& thread) {
-  if (state_.thread != thread.id) return;
-  for (Handler& handler : state_.handlers) handler.may_be_interrupted = true;
+void SignalGate::forget_handlers() {
+  state_.depth = state_.turn = 0;
+  state_.is_returning = state_.is_next_masked = false;
+}
+
+// The thread may only have asked, and then ptrace cannot read its mask.
+bool SignalGate::comes_before(const Thread& thread, const Registers& call) {
+  if (!keeps_back() || is_harmless(process_, thread.tracee, call)) return false;
+  end_turn_of(thread);
+  const SignalMask at_stake = signals_at_stake(process_, thread.tracee, call) & process_.self().pending();
+  if (state_.is_next_masked && at_stake == 0) return false;  // The wait for it goes on by the clock.
+  if (state_.is_next_masked) forget_handlers();
+  deliver();
+  if (state_.sent != 0 || (state_.turn != 0 && process_.self().pending() != 0)) return true;
+  if (at_stake == 0) return false;
+  const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
+  return (at_stake & process_.self().pending() & status.caught & ~status.blocked) != 0;
 }
 
 void SignalGate::deliver_at_once(const Thread& sender, int signal) {
@@ -249,8 +325,13 @@ Duration SignalGate::count_wait(const procfs::ThreadStatus& status) {
   const Instant now = process_.services().timers.now();
   const Duration step = std::min(now - std::exchange(looked_at_, now), 2 * longest_poll);
   const Duration used = time_used_for(process_, state_);
+  used_before_turn_ += std::max<Duration>(used - processor_used_ - most_used_between_looks, {});
   if (std::exchange(processor_used_, used) != used || status.state != 'R') waited_ += step;
   return waited_;
+}
+
+procfs::ThreadStatus SignalGate::status_of(const Thread& thread, const procfs::ThreadStatus& of_all) const {
+  return process_.threads().size() > 1 ? procfs::status(thread.tracee.tid()) : of_all;
 }
 
 void SignalGate::restart_wait() {
@@ -259,59 +340,21 @@ void SignalGate::restart_wait() {
 }
 
 bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
-  if (state_.sent == 0 && state_.handlers.empty()) return false;
-  const Thread* handler = !state_.handlers.empty() ? process_.find_thread(state_.thread) : nullptr;
-  const bool is_one_of_several = handler != nullptr && process_.threads().size() > 1;
-  const procfs::ThreadStatus own = is_one_of_several ? procfs::status(handler->tracee.tid()) : status;
-  const Duration age = count_wait(own);
+  if (state_.sent == 0 && state_.depth == 0) return false;
+  const Thread* handler = state_.depth != 0 ? process_.find_thread(state_.thread) : nullptr;
+  const Duration age = count_wait(handler != nullptr ? status_of(*handler, status) : status);
   if (state_.sent != 0) {
     const bool pending = (status.pending_for_process & bit_of(state_.sent)) != 0;
     const bool blocked = (status.blocked & bit_of(state_.sent)) != 0;
     // It stops being pending a moment before we hear of its delivery.
     if (!blocked && pending) waited_ = {};
-    if (!blocked && (pending || age < longest_handler)) return true;
+    if (!blocked && (pending || age < longest_wait)) return true;
     state_.sent = 0;
   }
-  if (state_.handlers.empty()) return false;
-  const bool has_left = own.state == 'S' && (own.blocked & bit_of(state_.handlers.back().signal)) == 0;
-  const bool is_patient = age < (has_left ? asleep_outside_handler : longest_handler);
-  if (!is_patient || may_cut_handler_short(status)) state_.handlers.clear();
-  return awaits_handler();
-}
-
-void SignalGate::forget_left_handlers() {
-  while (!state_.handlers.empty() && has_left_handler()) state_.handlers.pop_back();
-}
-
-// As by longjmp. Only a thread that has since stopped or slept can tell: a running one may not have entered
-// the handler yet. /proc/TID/syscall then ends with its stack pointer and its program counter.
-bool SignalGate::has_left_handler() const {
-  const Thread* thread = process_.find_thread(state_.thread);
-  if (thread == nullptr) return true;
-  const procfs::ThreadStatus status = procfs::status(thread->tracee.tid());
-  if (status.state != 'S' && status.state != 't') return false;
-  const SignalMask bit = bit_of(state_.handlers.back().signal);
-  if (((status.blocked | process_.traits.unmasked_handlers) & bit) == 0) return true;
-  if ((process_.traits.handlers_on_own_stack & bit) != 0) return false;
-  const std::string call = procfs::read(thread->tracee.tid(), "syscall");
-  const std::vector<std::string_view> words = procfs::split(call, ' ');
-  return words.size() >= 3 &&
-         procfs::field(words[words.size() - 2], "0x", 16) >= state_.handlers.back().stack;
-}
-
-bool SignalGate::may_cut_handler_short(const procfs::ThreadStatus& status) const {
-  bool is_fatal = false;
-  for (int signal = 1; signal <= max_signal; ++signal) {
-    if ((process_.self().pending() & bit_of(signal)) == 0 || is_ignored(signal, status)) continue;
-    is_fatal = default_action(signal) == DefaultAction::terminate &&
-               ((status.blocked | status.caught) & bit_of(signal)) == 0;
-    if (!is_fatal) return false;
-  }
-  if (!is_fatal) return false;
-  if (processor_used_ - used_before_handler_ >= handlers_turn) return true;
-  const Tracee& tracee = process_.find_thread(state_.thread)->tracee;
-  const bool is_asleep = procfs::status(tracee.tid()).state == 'S' || is_restart(tracee.registers().result());
-  return is_asleep && process_.services().timers.now() - since_ >= handlers_nap;
+  if (handler == nullptr || age >= longest_wait) forget_handlers();
+  const bool is_fatal_due = age >= wait_of_fatal_signal && has_fatal(process_.self().pending(), status);
+  if (is_fatal_due || processor_used_ - used_before_turn_ >= longest_turn) state_.turn = 0;
+  return state_.turn != 0;
 }
 
 // What /proc said still holds only if no thread can run the program's code without our leave.
@@ -356,15 +399,17 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   const bool cancels_a_stop = info.signal == SIGCONT && std::ranges::any_of(process_.threads(), awaits_stop);
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
   if ((status.caught & bit) != 0) catch_up_for(info);
-  const siginfo_t packed = pack_signal(info, SI_USER);
+  const siginfo_t packed = pack_signal(info, code_of(info));
   queue_in_kernel(packed);
+  forget_details(info.signal);
+  state_.given.push_back(info);
   if (info.signal == SIGCONT) sigcont_ = packed;
   if ((stop_signals & bit) != 0) sigcont_.reset();
   if (!blocked) state_.sent = info.signal;
   restart_wait();
 }
 
-// Over the user's limit on queued signals, it can still go without its sender.
+// Over the user's limit on queued signals, it can still go without its details, which we put back.
 void SignalGate::queue_in_kernel(const siginfo_t& info) const {
   if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.si_signo, &info) != 0)
     kill(process_.real_pid(), info.si_signo);
@@ -390,21 +435,28 @@ void SignalGate::restore_sigcont(const Thread& stopped) {
   if ((status.pending_for_process & in_its_place) == 0) queue_in_kernel(*sigcont_);
 }
 
-SignalInfo SignalGate::from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const {
+SignalInfo SignalGate::from(const Thread& sender, int signal, const Queued& queued) const {
   const Vproc& self = process_.self();
   const Uid user =
       process_.traits.has_changed_user ? procfs::user_ids(sender.tracee.tid()).real : self.job().uid;
-  return {
-      .signal = static_cast<std::uint8_t>(signal), .sender = self.pid().number, .uid = user, .value = value};
+  return {.signal = static_cast<std::uint8_t>(signal),
+          .sender = self.pid().number,
+          .uid = user,
+          .value = queued.value,
+          .form = queued.form};
 }
 
 SignalInfo SignalGate::describe(siginfo_t pending) const {
   SignalInfo info{.signal = static_cast<std::uint8_t>(pending.si_signo), .uid = process_.self().job().uid};
+  restore_details(pending);
   if (!is_packed(pending)) return info;
   unpack(pending);
   info.sender = pending.si_pid;
   info.uid = Uid{pending.si_uid};
-  if (pending.si_code == SI_QUEUE) info.value = std::bit_cast<std::uint64_t>(pending.si_value);
+  if (has_value(pending.si_code)) {
+    info.value = std::bit_cast<std::uint64_t>(pending.si_value);
+    info.form.code = static_cast<std::int8_t>(pending.si_code);
+  }
   if (pending.si_code <= 0) return info;
   info.child = status_in(pending);
   info.user_ticks = pending.si_utime;
@@ -412,8 +464,8 @@ SignalInfo SignalGate::describe(siginfo_t pending) const {
   return info;
 }
 
-int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {
-  return send_to(thread, from(thread, signal, value));
+int SignalGate::send_to(const Thread& thread, int signal, const Queued& queued) {
+  return send_to(thread, from(thread, signal, queued));
 }
 
 int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
@@ -430,6 +482,7 @@ int SignalGate::send_to(const Thread& thread, const SignalInfo& info) {
 
 SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   siginfo_t info = thread.tracee.signal_info();
+  take_details(info);
   if (signal == SIGSTOP && may_be_fences(info, process_)) {
     restore_sigcont(thread);
     return Fate::dropped;
@@ -457,18 +510,8 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     if (is_from_core && !is_own && default_action(signal) != DefaultAction::terminate)
       process_.self().note_disturbance();
     // Only one thread's handlers are counted, and the one that has taken our signal comes first.
-    if (awaits_handler() && state_.thread != thread.id && !was_sent) return Fate::handled;
-    if (state_.thread != thread.id || state_.handlers.size() >= most_handlers) state_.handlers.clear();
-    forget_left_handlers();
-    state_.handlers.push_back(
-        {static_cast<std::uint8_t>(signal), thread.tracee.registers().rsp, status.blocked});
-    // Only the outermost counts, or a ticking timer would keep us waiting for a handler that has long left.
-    if (state_.handlers.size() == 1) {
-      state_.thread = thread.id;
-      state_.is_next_masked = false;
-      used_before_handler_ = time_used_for(process_, state_);
-      restart_wait();
-    }
+    if (state_.turn != 0 && state_.thread != thread.id && !was_sent) return Fate::handled;
+    enter_handler(thread, status.blocked, was_sent);
     return Fate::handled;
   }
   if (is_ignored(signal, status)) return Fate::dropped;
@@ -488,17 +531,48 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   return Fate::dropped;
 }
 
-void SignalGate::on_handler_returning(const Thread& thread) {
-  if (!state_.handlers.empty() && state_.thread == thread.id) state_.handlers.back().is_returning = true;
+// A timer's tick inside a turn does not prolong it.
+void SignalGate::enter_handler(const Thread& thread, SignalMask blocked, bool was_sent) {
+  const bool is_nested =
+      state_.depth != 0 && state_.thread == thread.id && (state_.turn != 0 || blocked != state_.outer_mask);
+  if (!is_nested) {
+    forget_handlers();
+    state_.thread = thread.id;
+    state_.outer_mask = blocked;
+  }
+  ++state_.depth;
+  if (is_nested && !was_sent) return;
+  state_.turn = state_.depth;
+  processor_used_ = used_before_turn_ = time_used_for(process_, state_);
+  restart_wait();
 }
 
-// We may have seen it leave already.
+void SignalGate::on_handler_returning(const Thread& thread) {
+  state_.is_returning |= state_.depth != 0 && state_.thread == thread.id;
+}
+
 void SignalGate::on_handler_returned(const Thread& thread) {
-  if (!state_.handlers.empty() && state_.thread == thread.id && state_.handlers.back().is_returning)
-    state_.handlers.pop_back();
+  if (state_.thread != thread.id || !std::exchange(state_.is_returning, false)) return;
+  if (--state_.depth < state_.turn) state_.turn = 0;
+  if (state_.depth == 0) forget_handlers();
+}
+
+void SignalGate::restore_details(siginfo_t& info) const {
+  const auto given = std::ranges::find(state_.given, info.si_signo, &SignalInfo::signal);
+  if (is_bare(info) && given != state_.given.end()) info = pack_signal(*given, code_of(*given));
+}
+
+void SignalGate::take_details(siginfo_t& info) {
+  restore_details(info);
+  if (is_packed(info)) forget_details(info.si_signo);
+}
+
+void SignalGate::forget_details(int signal) {
+  std::erase_if(state_.given, [signal](const SignalInfo& given) { return given.signal == signal; });
 }
 
 void SignalGate::on_taken(siginfo_t& info) {
+  take_details(info);
   if (info.si_signo == state_.sent) state_.sent = 0;
   if (info.si_signo == SIGCONT || default_action(info.si_signo) == DefaultAction::stop) sigcont_.reset();
   if (info.si_signo == SIGINT) process_.accounts.has_unseen_interrupt = false;
@@ -520,21 +594,25 @@ void SignalGate::on_taken(signalfd_siginfo& read) {
     return;
   }
   info.si_value = std::bit_cast<sigval>(read.ssi_ptr);
+  info.si_uid = read.ssi_uid;
   on_taken(info);
   read.ssi_errno = info.si_errno;
   read.ssi_pid = info.si_pid;
+  read.ssi_uid = info.si_uid;
   if (std::exchange(read.ssi_code, info.si_code) == info.si_code) return;
+  read.ssi_int = has_value(info.si_code) ? info.si_int : 0;
+  read.ssi_ptr = has_value(info.si_code) ? std::bit_cast<std::uint64_t>(info.si_value) : 0;
+  if (has_value(info.si_code)) return;
   read.ssi_status = info.si_status;
   read.ssi_utime = info.si_utime;
   read.ssi_stime = info.si_stime;
-  read.ssi_int = 0;
-  read.ssi_ptr = 0;
 }
 
 void SignalGate::discard(int signal) {
   maybe_ignored |= bit_of(signal);
   while (const auto info = process_.self().take_signal_in(bit_of(signal))) note_taken_from_core(*info);
   if (state_.sent == signal) state_.sent = 0;
+  forget_details(signal);
   if (signal == SIGCONT) sigcont_.reset();
 }
 
@@ -566,15 +644,15 @@ void SignalGate::unpack(siginfo_t& info) const {
 
 void SignalGate::carry_on(const State& state) {
   state_ = state;
-  std::erase_if(state_.handlers, [](const Handler& handler) { return !is_signal(handler.signal); });
+  if (state_.depth == 0) forget_handlers();
   if (state_.sent > max_signal) state_.sent = 0;
   if (process_.is_running()) {
     for (const siginfo_t& info : process_.threads().front()->tracee.pending_signals(true)) {
       if (info.si_signo == SIGCONT && is_packed(info)) sigcont_ = info;  // It may have come with a move.
     }
   }
-  if (!state_.handlers.empty() && process_.is_running())
-    used_before_handler_ = time_used_for(process_, state_);
+  if (state_.depth != 0 && process_.is_running())
+    processor_used_ = used_before_turn_ = time_used_for(process_, state_);
   restart_wait();
 }
 

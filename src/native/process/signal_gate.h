@@ -1,8 +1,15 @@
 // Passes signals from the core's queue to the real process, one at a time.
 //
 // The core is told that every signal is caught, and the real kernel applies the real mask and dispositions.
-// So sigprocmask and sigsuspend need no trap. The kernel would merge and reorder signals,
-// so the next one is sent only when the last one's handler has returned, or when the program blocks that one.
+// So sigprocmask and sigsuspend need no trap. The kernel would merge and reorder signals, so:
+//
+// 1. The next is sent only when the last one's handler has had its *turn*. That ends when the handler
+// returns,
+//    has computed for 10 ms, or makes a call that is not known to be harmless: see `is_harmless`.
+// 2. While a signal waits for a turn, no thread makes any but a harmless call. The signal comes first.
+// 3. One that a running handler masks waits for it, and keeps later ones back, for a second at most. An exit,
+// an exec or a
+//    fatal signal ends that wait.
 #pragma once
 
 #include <signal.h>
@@ -12,6 +19,7 @@
 
 #include "base/timers.h"
 #include "native/trace/procfs.h"
+#include "native/trace/tracee.h"
 #include "vproc/vproc.h"
 
 namespace vproc::native {
@@ -25,7 +33,17 @@ siginfo_t pack_signal(const SignalInfo& info, int code);
 // The si_code and si_status that tell of a child.
 std::pair<int, int> describe_child(Status status);
 
+// Whether a handler's turn lasts through the call. It can neither wait for a later signal, nor show one's
+// effects, nor end the program. To leave one out only makes handlers nest, as they do on Linux.
+bool is_harmless(const Process& process, const Tracee& tracee, const Registers& call);
+
 bool is_ignored(int signal, const procfs::ThreadStatus& status);
+
+// What a signal's sender has chosen of its details.
+struct Queued {
+  std::optional<std::uint64_t> value;
+  SignalForm form;
+};
 
 class SignalGate {
  public:
@@ -42,15 +60,16 @@ class SignalGate {
   SignalMask fatal_signals() const;  // Those that would surely end it now, without a core dump.
   // Whether some signal may be waiting for an earlier one's handler.
   bool keeps_back() const;
-  // If the next signal waits for a handler of that thread's, it does so no longer.
-  void stop_waiting_for(const Thread& thread);
+  void end_turn_of(const Thread& thread);
+  // Sends what it can ahead of the thread's call. True if that must wait, or be made again after a handler.
+  bool comes_before(const Thread& thread, const Registers& call);
   // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
   void deliver_at_once(const Thread& sender, int signal);
   // Sends one thread a signal of its process's own. Gives an errno, or 0.
-  int send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value = {});
+  int send_to(const Thread& thread, int signal, const Queued& queued = {});
   int send_to(const Thread& thread, const SignalInfo& info);  // Or another's.
   // What a signal that the thread sends says of itself.
-  SignalInfo from(const Thread& sender, int signal, std::optional<std::uint64_t> value) const;
+  SignalInfo from(const Thread& sender, int signal, const Queued& queued) const;
 
   SignalInfo describe(siginfo_t pending) const;  // One that the kernel has, as the core would have it.
 
@@ -63,21 +82,18 @@ class SignalGate {
   // It is about to be ignored. The kernel discards the one that it has, and we the rest.
   void discard(int signal);
   // No handler is running in a new program.
-  void reset() { state_ = {}; }
+  void reset() { state_ = {.given = std::move(state_.given)}; }
 
-  struct Handler {
-    std::uint8_t signal = 0;
-    // The thread's stack pointer and mask when the signal came.
-    Address stack = 0;
-    SignalMask blocked = 0;
-    bool may_be_interrupted = false;  // See stop_waiting_for.
-    bool is_returning = false;
-  };
   struct State {
     std::uint8_t sent = 0;  // Unblocked, and not yet seen to arrive.
-    std::uint32_t thread = 0;
-    std::vector<Handler> handlers;  // That thread's, from the outermost on.
-    bool is_next_masked = false;    // By one of those. Later signals wait behind it.
+    // The thread that is in a handler, how many it has entered, and its mask before the first. One that has
+    // left by longjmp counts until the wait for it is over.
+    std::uint32_t thread = 0, depth = 0;
+    SignalMask outer_mask = 0;
+    std::uint32_t turn = 0;  // The depth of the handler that has it. 0 if none does.
+    bool is_returning = false;
+    bool is_next_masked = false;    // By those handlers. Later signals wait behind it.
+    std::vector<SignalInfo> given;  // To the kernel, and not yet taken. It may have dropped their details.
   };
   const State& state() const { return state_; }
   // After a stop or a move, for which time does not count.
@@ -92,20 +108,22 @@ class SignalGate {
   bool is_shut() const;
   bool keeps_stop_for_exec() const;
   procfs::ThreadStatus read_status() const;
+  procfs::ThreadStatus status_of(const Thread& thread, const procfs::ThreadStatus& of_all) const;
   Duration count_wait(const procfs::ThreadStatus& status);
   void restart_wait();
   bool must_wait(const procfs::ThreadStatus& status);
-  bool awaits_handler() const;
-  bool has_left_handler() const;
-  void forget_left_handlers();
+  void enter_handler(const Thread& thread, SignalMask blocked, bool was_sent);
+  void forget_handlers();
   void discard_ignored(const procfs::ThreadStatus& status);
   std::optional<SignalInfo> take_next(const procfs::ThreadStatus& status);
-  bool may_cut_handler_short(const procfs::ThreadStatus& status) const;
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
   void catch_up_for(const SignalInfo& info) const;
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
   void note_taken_from_core(const SignalInfo& info) const;
   void unpack(siginfo_t& info) const;
+  void restore_details(siginfo_t& info) const;
+  void take_details(siginfo_t& info);
+  void forget_details(int signal);
   void queue_in_kernel(const siginfo_t& info) const;
   bool is_fence_unreported(const Thread* but = nullptr) const;
   void restore_sigcont(const Thread& stopped);
@@ -116,7 +134,7 @@ class SignalGate {
   Duration waited_{};  // As much of the time since then as counts.
   Instant looked_at_;
   Duration processor_used_{};
-  Duration used_before_handler_{};
+  Duration used_before_turn_{};
   // A SIGCONT has come since the last stop signal that we sent, which a thread may have taken just before it.
   bool are_stops_undone_ = false;
   // The one that we gave the kernel, and that the program has not taken. The fence's SIGSTOP discards it.

@@ -52,7 +52,7 @@ void Syscall::restart_trapped() {
 void Syscall::start() {
   if (state_ == State::trapped) tracee.set_registers(rewritten);
   state_ = State::running;
-  if (process.is_held()) tracee.interrupt();
+  if (process.is_held_back()) tracee.interrupt();
   tracee.resume_to_call_boundary();
 }
 
@@ -136,7 +136,7 @@ bool Syscall::must_set_aside(Instant began) const {
   if (!may_set_aside) return false;
   if (state_ != State::asked) return thread.io.is_stalled() && process.is_freezing() && !is_running();
   return !thread.io.holds_up() && !thread.io.awaits_core() &&
-         (process.is_held() || process.services().timers.now() - began >= longest_question);
+         (process.is_held_back() || process.services().timers.now() - began >= longest_question);
 }
 
 void Syscall::on_stop(Stop::Kind kind) {

@@ -44,8 +44,7 @@ class Syscall {
     const Address at = (entry.rsp - red_zone - sizeof value) & ~Address{15};
     if (tracee.store(at, value)) return at;
     tracee.grow_stack_to(at);
-    tracee.store(at, value);
-    return at;
+    return tracee.store(at, value) ? at : ~Address{15};  // The call then fails with EFAULT.
   }
 
   // A handler that neither answers nor starts the call lets it run as it was made.

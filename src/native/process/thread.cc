@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
-#include "native/calls/unheard_losses.h"
 #include "native/process/process.h"
 #include "native/trace/robust_list.h"
 
@@ -15,61 +14,14 @@ constexpr std::array calls_with_masks{SYS_rt_sigsuspend, SYS_ppoll, SYS_pselect6
 
 bool is_among(std::span<const int> calls, long call) { return std::ranges::count(calls, call) != 0; }
 
-constexpr std::array reading_calls{SYS_read,     SYS_readv,  SYS_preadv2, SYS_recvfrom, SYS_recvmsg,
-                                   SYS_recvmmsg, SYS_splice, SYS_waitid,  SYS_flock};
-constexpr std::array waiting_calls{SYS_wait4,           SYS_poll,           SYS_ppoll,       SYS_select,
-                                   SYS_pselect6,        SYS_epoll_wait,     SYS_epoll_pwait, SYS_epoll_pwait2,
-                                   SYS_rt_sigtimedwait, SYS_restart_syscall};
-
-// The signals whose present handlers may never run once the call has been made.
-SignalMask signals_at_stake(const Process& process, const Tracee& tracee, const Registers& call) {
-  switch (call.call()) {
-    case SYS_exit:
-    case SYS_exit_group:
-    case SYS_execve:
-    case SYS_execveat:
-    case SYS_tkill: return ~SignalMask{0};
-    case SYS_kill:
-    case SYS_tgkill: {
-      const bool may_be_own = call.int_arg(0) <= 0 || std::cmp_equal(call.int_arg(0), process.own_pid());
-      return may_be_own ? ~SignalMask{0} : 0;
-    }
-    case SYS_rt_sigaction: {
-      const bool resets =
-          is_signal(call.int_arg(0)) && tracee.load<Address>(call.arg(1)) == Address{0};  // SIG_DFL
-      return resets ? bit_of(call.int_arg(0)) : 0;
-    }
-    default: return 0;
-  }
-}
-
-// Whether the gate keeps back such a signal, which Linux would have given to its handler already.
-bool must_give_way(Process& process, const Tracee& tracee, const Registers& call) {
-  if (process.self().pending() == 0 || process.signals().state().handlers.empty()) return false;
-  const SignalMask at_stake = process.self().pending() & signals_at_stake(process, tracee, call);
-  if (at_stake == 0) return false;
-  const procfs::ThreadStatus status = procfs::status(tracee.tid());
-  return (at_stake & status.caught & ~status.blocked) != 0;
-}
-
 }  // namespace
-
-bool brings_news(long call, long result) {
-  if (result < 0)
-    return result == -EPIPE || result == -ESRCH || result == -ECONNRESET || result == -ECONNREFUSED;
-  if (call == SYS_getppid) return result == init_pid.number;
-  return is_among(reading_calls, call) || (result > 0 && is_among(waiting_calls, call));
-}
 
 Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
     : id(id),
       tracee(process.services().tracer(), process.group(), tid,
              [this](const Stop& stop) {
                if (stop.kind == Stop::Kind::ended) return process_.on_thread_ended(*this, stop);
-               if (stop.kind == Stop::Kind::exiting) {
-                 calls::settle_unheard_loss(process_, tracee);
-                 return RobustList(tracee, this->id).show_to_kernel();
-               }
+               if (stop.kind == Stop::Kind::exiting) return RobustList(tracee, this->id).show_to_kernel();
                may_be_executing = false;
                tokens_.clear();
                unhandled_ = stop;  // The core may be called only while it is running the process.
@@ -82,7 +34,7 @@ void Thread::advance() {
   if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
   if (handler_ && handler_->is_done() && call_->conclude()) end_call();
-  if (parked_ && !process_.is_held() && !process_.open_files.is_catching_up() && !awaits_signal() &&
+  if (parked_ && !process_.is_held_back() && !process_.open_files.is_catching_up() && !awaits_signal() &&
       !awaits_owed_bytes())
     resume();
 }
@@ -93,13 +45,12 @@ bool Thread::awaits_owed_bytes() {
   return true;
 }
 
-// The gate keeps a signal back until the last handler has returned, but its effects must not come first. So
-// meanwhile the threads are watched. If the handler is about to get news, the signal comes inside it, as on
-// Linux. Any other thread that could take the signal waits.
+// For a call that was under way when the gate began to keep a signal back. Its result may be an effect of
+// that signal, so the signal comes first. Any other thread that could take it waits.
 bool Thread::awaits_signal() {
   SignalGate& gate = process_.signals();
   if (has_news_ && gate.keeps_back() && gate.is_due(*this)) {
-    gate.stop_waiting_for(*this);
+    gate.end_turn_of(*this);
     gate.deliver();
     if (gate.keeps_back() && gate.state().sent == 0) {
       process_.wake_within(1ms);
@@ -119,7 +70,7 @@ void Thread::end_call() {
   // The stop at its return has used up an interruption that may have been ours, and that we must yet hide.
   if (call_->was_interrupted() && result == -EINTR && calls::is_never_restarted(call_->number()))
     tracee.interrupt();
-  if (!is_asked && result && process_.signals().keeps_back() && brings_news(call_->number(), *result)) {
+  if (!is_asked && result && call_->number() != SYS_rt_sigreturn && may_have_news(call_->entry, *result)) {
     has_news_ = true;
     park_after_call();
   } else if (!is_asked && process_.services().owed_pipes.holds_up(process_)) {
@@ -134,8 +85,7 @@ void Thread::end_call() {
     return resume();
   }
   const bool is_unwatched = !is_watched_ && must_be_watched();
-  if (process_.is_held() || is_restart(result.value_or(0)) || is_unwatched || shows_next_call ||
-      calls::wants_exit_watched(process_))
+  if (process_.is_held_back() || is_restart(result.value_or(0)) || is_unwatched || shows_next_call)
     tracee.interrupt();
   tracee.answer(result);
 }
@@ -235,13 +185,16 @@ void Thread::on_boundary(Stop::Kind kind) {
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
   if (is_entry && std::exchange(shows_next_call, false))
     calls::note_call_after_action(process_, tracee, registers);
+  if (is_entry && is_watched_ && process_.signals().comes_before(*this, registers)) {
+    call_.emplace(process_, *this, registers, false);
+    return handler_.emplace(calls::give_way_to_signal(*call_)).start();
+  }
   if (is_entry && calls::note_step(process_, tracee.tid(), registers)) return on_trap(false);
-  if (is_entry &&
-      (!is_watched_ || calls::must_be_caught(process_, registers) ||
-       calls::must_return_outputs(process_, registers) || must_give_way(process_, tracee, registers) ||
-       calls::must_watch_held_proxies(process_, *this, registers) ||
-       calls::may_trap_owed_pipes(process_, registers) ||
-       calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
+  if (is_entry && (!is_watched_ || calls::must_be_caught(process_, registers) ||
+                   calls::must_return_outputs(process_, registers) ||
+                   calls::must_watch_held_proxies(process_, *this, registers) ||
+                   calls::may_trap_owed_pipes(process_, registers) ||
+                   calls::writes_to_pipe_in_doubt(process_, tracee.tid(), registers)))
     return on_trap(false);
   // A watched thread parks after each call, since this stop may have used up an interruption.
   if (is_watched_ && !is_entry) park_after_call();
@@ -258,7 +211,14 @@ void Thread::park_after_call() {
 void Thread::note_news() {
   if (!process_.signals().keeps_back()) return;
   const Registers registers = tracee.registers();
-  has_news_ |= registers.rip == registers.rcx && brings_news(registers.call(), registers.result());
+  has_news_ |= registers.rip == registers.rcx && registers.call() != Registers::no_call &&
+               may_have_news(registers, registers.result());
+}
+
+// Even a harmless call may fail because its signal has ended another process.
+bool Thread::may_have_news(const Registers& call, long result) const {
+  const bool has_failed = result < 0 && !is_restart(result);
+  return process_.signals().keeps_back() && (has_failed || !is_harmless(process_, tracee, call));
 }
 
 void Thread::on_trap(bool is_asked) {
@@ -269,18 +229,20 @@ void Thread::on_trap(bool is_asked) {
   }
   may_be_opening = false;
   call_.emplace(process_, *this, tracee.registers(), is_asked);
-  const bool is_put_off =
-      process_.is_held() || (!process_.owed.needs_steps && process_.services().owed_pipes.holds_up(process_));
+  const bool is_put_off = process_.is_held_back() ||
+                          (!process_.owed.needs_steps && process_.services().owed_pipes.holds_up(process_));
+  const bool is_taken_up = is_wound_back() || progress.needs_trap();
   if (!is_put_off) {
     wants_trap = false;
     io = std::move(unanswered);
   }
-  handler_.emplace(is_put_off ? calls::put_off(*call_) : choose_handler());
+  handler_.emplace(is_put_off ? calls::put_off(*call_) : choose_handler(is_taken_up));
   handler_->start();
 }
 
-Task Thread::choose_handler() {
-  if (must_give_way(process_, tracee, call_->entry)) return calls::give_way_to_signal(*call_);
+Task Thread::choose_handler(bool is_taken_up) {
+  if (!is_taken_up && process_.signals().comes_before(*this, call_->entry))
+    return calls::give_way_to_signal(*call_);
   if (is_watched_ && !call_->was_asked()) {
     if (calls::must_return_outputs(process_, call_->entry)) return calls::return_outputs(*call_);
     if (calls::may_begin_to_see_looks(process_, call_->entry)) return calls::begin_to_see_looks(*call_);
@@ -350,13 +312,12 @@ void Thread::abandon_progress() {
 
 void Thread::resume(int signal) {
   parked_ = false;
-  if (calls::wants_exit_watched(process_)) tracee.watch_exit(true);
   if (tracee.is_really_stopped()) return tracee.await_sigcont();
   if (is_wound_back()) {
     own_mask_ = tracee.blocked();
     tracee.set_blocked(~SignalMask{0});
   }
-  if (process_.is_held()) tracee.interrupt();
+  if (process_.is_held_back()) tracee.interrupt();
   const bool needs_trap = is_wound_back() || progress.needs_trap();
   is_watched_ = !needs_trap && (is_watched_ || shows_next_call || must_be_watched());
   if (needs_trap || is_watched_) {

@@ -26,9 +26,6 @@ struct CallProgress {
   bool needs_trap() const { return written != 0 || has_deadline; }
 };
 
-// Whether the result may show what another process has done, or what a signal has done to it.
-bool brings_news(long call, long result);
-
 class Thread {
  public:
   Thread(Process& process, std::uint32_t id, pid_t tid);
@@ -84,6 +81,7 @@ class Thread {
   // lock which a look at the process needs too, and a close may wait for a file server.
   bool may_be_executing = false;
   bool is_leaving_handler = false;  // From an rt_sigreturn that it has only asked about, to its next stop.
+  bool is_exiting = false;          // It has been let go on with its `exit`.
   bool may_be_opening = false;      // A file on NFS: from the trap of that call to the trap of its next.
   // The new program is there, but the process's traits are still the old one's.
   bool has_just_executed() const { return unhandled_ && unhandled_->kind == Stop::Kind::executed; }
@@ -123,10 +121,11 @@ class Thread {
   void complete_birth();
   void on_boundary(Stop::Kind kind);
   void on_trap(bool is_asked);
-  Task choose_handler();
+  Task choose_handler(bool is_taken_up);
   void end_call();
   void park_after_call();
   void note_news();
+  bool may_have_news(const Registers& call, long result) const;
   bool awaits_signal();
   bool awaits_owed_bytes();
   bool must_be_watched() const;  // The filter would let by a call that we must see.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "likeness/farms_mounts.h"
+#include "likeness/shared_folders.h"
 #include "likeness/sighting.h"
 #include "native/process/process.h"
 
@@ -20,8 +20,8 @@ bool UnseenLooks::allow() {
 // A FIFO that leads to another node of this machine carries news, so its opening must be seen.
 bool UnseenLooks::are_harmless() const {
   const bool compares = !services_.is_on_jobs_model && likeness::is_anything_compared(*services_.places);
-  return !are_forbidden_ && !compares && !services_.has_neighbours() && !services_.proxies.has_files() &&
-         !services_.proxies.has_folders();
+  return !are_forbidden_ && !compares && services_.shared_paths()->covered.empty() &&
+         !services_.has_neighbours() && !services_.proxies.has_files() && !services_.proxies.has_folders();
 }
 
 void UnseenLooks::review() {
@@ -41,10 +41,11 @@ void UnseenLooks::look_at_mounts() {
   const mounts::Declarations& declared = services_.shared_paths()->mounts().declared();
   const OrErrno<os::Mounts> all = os::read_mounts();
   const auto needs_screen = [&](const mounts::Mount& mount) { return mounts::needs_screen(mount, declared); };
-  are_forbidden_ |= !all || all->empty() || std::ranges::any_of(*all, needs_screen);
+  are_forbidden_ |= !all || all->empty() || std::ranges::any_of(*all, needs_screen) ||
+                    services_.shared_paths()->mounts().has_bare_folder();
   if (!all) return;
   const std::set<std::string> before =
-      std::exchange(shared_mounts_, likeness::shared_mount_points(*all, declared, *services_.places));
+      std::exchange(shared_mounts_, likeness::undeclared_mounts(*all, declared, *services_.places));
   has_lost_mount_ |=
       std::ranges::any_of(before, [&](const std::string& path) { return likeness::lacks_mount(*all, path); });
   services_.note_if_on_model(services_.is_on_jobs_model);

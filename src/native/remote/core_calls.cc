@@ -57,6 +57,7 @@ Result<Vproc*> RemoteVproc::fork_sharing(std::unique_ptr<Pproc> child, const For
   born.pid_ = answer.child;
   born.node_ = node_;
   born.is_tenant_ = is_tenant_;
+  born.counted_ = counted_;
   born.handling_ = born.sent_handling_ = handling_;
   born.adopt(std::unique_ptr<Process>(static_cast<Process*>(child.release())));
   process_->seats.give(*born.process_, answer.place, !options.as_sibling);
@@ -74,6 +75,8 @@ void RemoteVproc::note_exec() {
 }
 
 void RemoteVproc::note_disturbance() { tell(bridge::NoteDisturbance{key_}); }
+
+void RemoteVproc::note_key_look() { tell(bridge::NoteKeyLook{key_}); }
 
 void RemoteVproc::note_fifo(const std::string& path, bool is_made) {
   if (is_tenant_) tell(bridge::NoteFifo{key_, path, is_made});
@@ -140,8 +143,8 @@ std::optional<SignalInfo> RemoteVproc::take_first_signal_if_in(SignalMask wanted
 
 void RemoteVproc::raise(const SignalInfo& info) { ask(bridge::Raise{key_, info.signal}); }
 
-void RemoteVproc::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
-  tell(bridge::Call{key_, bridge::call::Kill{target, signal, value}});
+void RemoteVproc::kill(Scope target, int signal, std::optional<std::uint64_t> value, SignalForm form) {
+  tell(bridge::Call{key_, bridge::call::Kill{target, signal, value, form}});
 }
 
 void RemoteVproc::setpgid(std::uint32_t pid, std::uint32_t pgid) {

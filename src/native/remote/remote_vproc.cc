@@ -11,6 +11,7 @@ using bridge::Order;
 // otherwise at intervals.
 constexpr Duration busy_delay = 20ms;
 constexpr Duration busy_interval = 250ms;
+constexpr Duration first_look_at_frame = 100ms;  // It takes 50 calls, and a brief frame has ended by then.
 
 // For the memory of a process that has been killed, which we may still have to read for its robust mutexes.
 constexpr Duration memory_patience = 200ms;
@@ -37,6 +38,8 @@ void RemoteVproc::adopt(std::unique_ptr<Process> process) {
 
 void RemoteVproc::on(bridge::Start start) {
   is_tenant_ = start.is_tenant;
+  if (is_tenant_ && process_ == nullptr) first_look_ = std::chrono::steady_clock::now() + first_look_at_frame;
+  counted_ = start.counted;
   has_way_back_ = start.has_way_back;
   may_get_receipt_ = start.may_get_receipt;
   pid_ = start.pid;
@@ -74,6 +77,7 @@ void RemoteVproc::on(bridge::State state) {
   if (state.result) result_ = std::move(state.result);
   for (bridge::IoNews& news : state.ios) ios_.on(std::move(news), services_.streams);
   wants_look_ |= state.wants_look;
+  if (state.wants_look) first_look_ = {};
   if (state.wants_weight) send_weight();
   fruitless_wait_.reset();
   is_childless_ = false;
@@ -134,13 +138,14 @@ bool RemoteVproc::advance() {
   if (is_shell_) return false;
   // Not earlier, since a State may come in the middle of a step.
   if (process_ && !has_exited_ && order_ != Order::prepare && next_signal_ &&
+      (!next_signal_->info.form.is_for_first_thread || process_->threads().size() <= 1) &&
       (overtaken_ & bit_of(next_signal_->info.signal)) != 0)
     process_->end_if_fatal(next_signal_->info.signal);
   if (has_exited_ || order_ == Order::finish) return !finish();
   if (owes_halted_ && !awaits_state_) tell_if_halted();
   send_handling();
   send_facts(sent_facts_.is_busy);
-  busy_timer_.set_within(busy_delay);
+  busy_timer_.set_within(std::max<Duration>(busy_delay, first_look_ - services_.timers.now()));
   return true;
 }
 

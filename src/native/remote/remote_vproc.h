@@ -27,6 +27,7 @@ class RemoteVproc final : public Vproc {
 
   bridge::Key key() const { return key_; }
   bool is_tenant() const { return is_tenant_; }
+  const std::set<std::string>* counted() const { return is_tenant_ ? &counted_ : nullptr; }  // As in Tenancy.
   bool has_way_back() const { return has_way_back_; }        // See bridge::Start.
   bool may_get_receipt() const { return may_get_receipt_; }  // Likewise.
   Strand& strand() { return strand_; }
@@ -62,6 +63,7 @@ class RemoteVproc final : public Vproc {
                               std::vector<SignalInfo> shared);  // See bridge::Fork.
   void note_exec() override;
   void note_disturbance() override;
+  void note_key_look();                                   // As Kernel::note_key_look.
   void note_fifo(const std::string& path, bool is_made);  // As Kernel::note_fifo.
   void exit(Status status) override;
   void add_usage(const Usage& usage) override;
@@ -80,7 +82,7 @@ class RemoteVproc final : public Vproc {
   std::optional<SignalInfo> take_signal_in(SignalMask wanted) override;
   std::optional<SignalInfo> take_first_signal_if_in(SignalMask wanted);
   void raise(const SignalInfo& info) override;
-  void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}) override;
+  void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}, SignalForm form = {}) override;
   void setpgid(std::uint32_t pid, std::uint32_t pgid) override;
   void setsid() override;
   void migrate(std::uint32_t pid, NodeId to) override;
@@ -104,6 +106,7 @@ class RemoteVproc final : public Vproc {
   Pgid kin_group(std::uint32_t /*number*/) const override { not_for_programs(); }
   void exec(std::unique_ptr<Pproc> /*replacement*/) override { not_for_programs(); }
   bool has_signal() const override { not_for_programs(); }
+  std::size_t pending_count() const override { not_for_programs(); }
   std::optional<SignalInfo> take_signal() override { not_for_programs(); }
   void kill_each(std::vector<std::uint32_t> /*pids*/, int /*signal*/) override { not_for_programs(); }
 
@@ -136,6 +139,7 @@ class RemoteVproc final : public Vproc {
   Pid pid_;
   NodeId node_ = no_node;
   bool is_tenant_ = false;
+  std::set<std::string> counted_;
   bool has_way_back_ = false;
   bool may_get_receipt_ = false;
 
@@ -178,7 +182,7 @@ class RemoteVproc final : public Vproc {
   Strand strand_;
   std::string sent_obstacle_;
   Meter meter_;
-  Instant next_metering_;
+  Instant first_look_, next_metering_;
   RemoteIos ios_;
   std::unique_ptr<Process> process_;  // Null if its image was damaged.
 };

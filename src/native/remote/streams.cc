@@ -12,17 +12,19 @@ struct RemoteStreams::Granted final : Description {
         streams(streams),
         key(grant.key),
         type(grant.type),
-        device(grant.device) {}
+        device(grant.device),
+        may_be_list(grant.may_be_list) {}
   Granted(const Granted&) = delete;
   ~Granted() {
     streams.granted_.erase(key);
-    streams.daemon_.tell(bridge::GiveBack{key, grants});
+    if (key < bridge::first_null_key) streams.daemon_.tell(bridge::GiveBack{key, grants});
   }
 
   RemoteStreams& streams;
   const bridge::StreamKey key;
   const std::uint32_t type;
   const std::string device;
+  const bool may_be_list;
   std::uint64_t grants = 0;
   bridge::Loan loan;
 };
@@ -48,6 +50,10 @@ bridge::StreamKey RemoteStreams::key_of(const Stream& stream) {
 
 std::uint32_t RemoteStreams::type_of(const Stream& stream) {
   return stream == nullptr ? 0 : static_cast<const Granted&>(*stream).type;
+}
+
+bool RemoteStreams::may_be_list(const Stream& stream) {
+  return static_cast<const Granted&>(*stream).may_be_list;
 }
 
 std::optional<IoResult> RemoteStreams::poll(Io& io, RemoteVproc& self) {
@@ -85,7 +91,9 @@ const bridge::Loan& RemoteStreams::loan_of(const Stream& stream) {
   return static_cast<const Granted&>(*stream).loan;
 }
 
-Stream RemoteStreams::null(int flags) { return accept(daemon_.ask(bridge::OpenNull{flags})); }
+Stream RemoteStreams::null(int flags) {
+  return accept(bridge::Grant{.key = bridge::first_null_key + (flags & O_ACCMODE)});
+}
 
 Stream RemoteStreams::terminal() { return accept(daemon_.ask(bridge::OpenTerminal{})); }
 

@@ -22,6 +22,7 @@ class RemoteStreams {
   static bridge::StreamKey key_of(const Stream& stream);
   static std::uint32_t type_of(const Stream& stream);  // The S_IFMT bits.
   static bool may_be_lent(const Stream& stream);
+  static bool may_be_list(const Stream& stream);  // As Streams::may_be_list.
 
   static const bridge::Loan& loan_of(const Stream& stream);
 
@@ -32,7 +33,7 @@ class RemoteStreams {
   int lend(const Stream& stream);
   int lend(int home) { return files_.lend(home); }  // For one that the daemon has named.
 
-  Stream null(int flags);
+  Stream null(int flags);  // It asks nothing, and is good only for a shell that takes a program's place.
   Stream terminal();
   // Our descriptors that are behind streams. They stay open until the event loop next runs.
   std::vector<int> homes();

@@ -51,9 +51,9 @@ void trap_processes(Rules& rules) {
               SYS_nanosleep,     SYS_alarm,         SYS_timer_create,
               SYS_timer_settime, SYS_timer_gettime, SYS_timer_delete,
               SYS_getitimer,     SYS_ptrace,        SYS_timer_getoverrun});
-  rules.trap({SYS_mount, SYS_move_mount, SYS_umount2});
+  rules.trap({SYS_mount, SYS_move_mount, SYS_umount2, SYS_unshare, SYS_setns});
   rules.ask(std::array{SYS_set_tid_address}, {has_no_pass});
-  rules.ask(std::array{SYS_rt_sigreturn});
+  rules.ask(std::array{SYS_rt_sigreturn, SYS_exit});
   rules.ask(std::array{SYS_wait4}, {{2, SCMP_CMP_MASKED_EQ, WNOHANG, WNOHANG}});
   rules.trap({SYS_wait4}, {{2, SCMP_CMP_MASKED_EQ, WNOHANG, 0}});
   rules.trap({SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority, SYS_setitimer},
@@ -71,7 +71,7 @@ void trap_processes(Rules& rules) {
   rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});  // Not until a given time.
   rules.ask(std::array{SYS_rt_sigaction}, {is_set(1), has_no_pass});
   rules.trap({SYS_signalfd, SYS_signalfd4});
-  for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX}) {
+  for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX, F_SETSIG, F_NOTIFY}) {
     rules.trap({SYS_fcntl}, {int_is(1, command)});
   }
   for (const int request : {TIOCGPGRP, TIOCSPGRP, TIOCGSID, TIOCSCTTY, FIOSETOWN, SIOCSPGRP}) {
@@ -91,7 +91,10 @@ void trap_processes(Rules& rules) {
   rules.trap({SYS_prctl}, {int_is(0, PR_SET_SECCOMP)});
   // Libraries fall back on older calls when these are missing.
   rules.deny(ENOSYS, {SYS_kcmp, SYS_io_uring_setup});
-  if (geteuid() == 0) rules.trap({SYS_setuid, SYS_setreuid, SYS_setresuid});
+  if (geteuid() == 0) {
+    rules.trap({SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_setfsuid, SYS_setgid, SYS_setregid,
+                SYS_setresgid, SYS_setfsgid});
+  }
   rules.trap({SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
 
@@ -106,6 +109,8 @@ void trap_pins(Rules& rules) {
   rules.trap({SYS_semop, SYS_semtimedop});  // For SEM_UNDO.
   rules.trap({SYS_eventfd2}, {{1, SCMP_CMP_MASKED_EQ, EFD_SEMAPHORE, EFD_SEMAPHORE}});
   rules.trap({SYS_pkey_alloc, SYS_pkey_free});
+  rules.trap({SYS_pipe2}, {{1, SCMP_CMP_MASKED_EQ, O_DIRECT, O_DIRECT}});
+  rules.trap({SYS_set_mempolicy, SYS_sched_setscheduler, SYS_sched_setattr}, {has_no_pass});
 }
 
 // For the mutexes that name their owner, and the locks that a file's home must know of.
@@ -232,7 +237,8 @@ void trap_distant(Rules& rules, const DistantKinds& held, bool watches_status) {
   if (held.writable_file && !held.readable_file)
     trap_opens_for_writing(rules);  // For the sake of /dev/stdout.
   if (held.readable_file || held.writable_file) {
-    rules.trap({SYS_fsync, SYS_fdatasync, SYS_fadvise64});
+    rules.trap({SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_fadvise64, SYS_readahead, SYS_fstatfs,
+                SYS_copy_file_range});
     for (const int command : {F_GETFL, F_SETFL}) rules.trap({SYS_fcntl}, {int_is(1, command)});
     for (const int call : file_changing_calls) rules.trap({call});
     rules.trap({SYS_utimensat}, {{1, SCMP_CMP_EQ, 0, 0}});  // futimens
@@ -305,10 +311,6 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (traps.watches_status) trap_status_of_descriptors(rules, traps.watched);
   trap_distant(rules, traps.distant, traps.watches_status);
   if (traps.devices) trap_status(rules);
-  if (traps.protections)
-    rules.trap({SYS_mprotect, SYS_pkey_mprotect},
-               {{2, SCMP_CMP_MASKED_EQ, PROT_WRITE, PROT_WRITE}, has_no_pass});
-  if (traps.protections) rules.trap({SYS_mremap}, {has_no_pass});
   if (traps.opens_for_reading && !traps.making)
     rules.trap({SYS_open, SYS_openat, SYS_openat2}, {has_no_pass});
   if (traps.is_added) return rules.compile();

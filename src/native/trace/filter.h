@@ -89,7 +89,6 @@ struct Traps {
   bool lets_looks_by = false;  // All the same: see process/unseen_looks.h.
   bool is_for_looks = false;   // Only paths. It goes above a filter that lets looks by.
   bool closes = false;         // Those of closes_filter.
-  bool protections = false;    // mprotect, where it gives the right to write.
   bool asks_locks = false;     // F_SETLK, where most locks need nothing of the agent afterwards.
   DistantKinds distant;
   Watched watched;

@@ -71,7 +71,8 @@ std::vector<sock_filter> ending_for(const Traps& traps) {
                                                              : for_look;
     const std::uint32_t asking_flags = call.use == Use::opens                ? changing_flags
                                        : call.use == Use::looks_or_describes ? AT_EMPTY_PATH
-                                                                             : 0;
+                                       : call.only_reads ? MAP_SHARED  // mprotect may make it writable.
+                                                         : 0;
     std::vector<sock_filter> decision{load_argument(call.flags),
                                       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, call.heavy_flags, 0, 1),
                                       give(SECCOMP_RET_TRACE),

@@ -66,23 +66,34 @@ Registers registers_in(const seccomp_notif& heard) {
   return registers;
 }
 
+bool has_question(const Listener& listener, std::chrono::milliseconds within = {}) {
+  pollfd state{.fd = listener.fd.get(), .events = POLLIN};
+  return poll(&state, 1, static_cast<int>(within.count())) == 1 && (state.revents & POLLIN) != 0;
+}
+
+void share_processor(Listener& listener, bool shares) {
+  if (listener.shares_processor.exchange(shares) != shares)
+    ioctl(listener.fd.get(), set_flags, shares ? wake_on_same_processor : 0);
+}
+
 void respond(Listener& listener, std::uint64_t id, std::optional<long> result, bool expects_another) {
-  if (listener.shares_processor.exchange(expects_another) != expects_another)
-    ioctl(listener.fd.get(), set_flags, expects_another ? wake_on_same_processor : 0);
+  share_processor(listener, expects_another);
   const seccomp_notif_resp response{
       .id = id, .val = result.value_or(0), .flags = result ? 0U : unsigned{SECCOMP_USER_NOTIF_FLAG_CONTINUE}};
   while (ioctl(listener.fd.get(), SECCOMP_IOCTL_NOTIF_SEND, &response) != 0 && errno == EINTR) {
   }
 }
 
-// On the borrowing thread, for as long as that pays.
+// On the borrowing thread, for as long as that pays. If it sleeps, it is woken on its asker's processor, and
+// the answer then leaves the asker where it was, unless we need that processor for another's question.
 void serve(Listener& listener, Loan& loan, const Listeners::Filter& filter,
            const std::function<void(seccomp_notif)>& pass_on) {
   std::uint32_t last_asker = 0;
   unsigned in_a_row = 0;
   for (int credit = most_credit; credit > 0;) {
-    pollfd state{.fd = listener.fd.get(), .events = POLLIN};
-    if (poll(&state, 1, idle_loan.count()) != 1 || (state.revents & POLLIN) == 0) return;
+    const bool sleeps = !has_question(listener);
+    if (sleeps) share_processor(listener, true);
+    if (sleeps && !has_question(listener, idle_loan)) return;
     const std::optional<seccomp_notif> heard = receive(listener);
     if (!heard) continue;
     in_a_row = std::exchange(last_asker, heard->pid) == heard->pid ? in_a_row + 1 : 0;
@@ -90,7 +101,7 @@ void serve(Listener& listener, Loan& loan, const Listeners::Filter& filter,
     const bool goes_on = filter(static_cast<pid_t>(heard->pid), registers_in(*heard));
     const bool is_over = loan.state.exchange(Loan::State::hearing) == Loan::State::over;
     if (goes_on) {
-      respond(listener, heard->id, {}, in_a_row >= repeats_to_share);
+      respond(listener, heard->id, {}, in_a_row >= repeats_to_share || (sleeps && !has_question(listener)));
     } else {
       pass_on(*heard);
     }

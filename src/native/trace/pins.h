@@ -15,6 +15,7 @@ namespace vproc::native {
 
 enum class PinScope : std::uint8_t {
   right,    // It has given something up, for good and for its descendants. No managed shell may replace it.
+  keyring,  // It has a session keyring of its own, which no managed shell could pass on.
   lineage,  // Its descendants have the thing too.
   process,  // It keeps the thing through an exec, but its children do not have it.
   program,  // An exec ends it.
@@ -36,6 +37,8 @@ inline constexpr int mseal = 462;
 inline constexpr std::uint32_t set_mdwe = 65;
 inline constexpr std::uint32_t set_cpuid = 0x1012, request_registers = 0x1023, enable_shadow_stack = 0x5001;
 inline constexpr std::uint32_t all = ~0U;
+inline constexpr std::string_view own_session_keyring =
+    "it uses the kernel's keyrings, and has its own for its session";
 
 constexpr PinningCall option(std::uint32_t value, PinScope scope, std::string_view why) {
   return {SYS_prctl, all, value, scope, why};
@@ -59,12 +62,13 @@ inline constexpr std::array calls{
     PinningCall{SYS_arch_prctl, all, enable_shadow_stack, program, "it has a shadow stack"},
     PinningCall{SYS_modify_ldt, 1, 1, program, "it has segments of its own"},
     PinningCall{mseal, 0, 0, program, "it has sealed memory"},
+    PinningCall{SYS_io_setup, 0, 0, program, "it has shared memory (a ring for asynchronous I/O)"},
     PinningCall{SYS_mbind, 0, 0, program, "some of its memory has a policy of its own"},
     PinningCall{SYS_pkey_mprotect, 0, 0, program, "some of its memory has a protection key"},
     PinningCall{SYS_mlockall, MCL_FUTURE, MCL_FUTURE, program, "it has locked all its future memory"},
     PinningCall{SYS_add_key, 0, 0, lineage, "it uses the kernel's keyrings"},
     PinningCall{SYS_request_key, 0, 0, lineage, "it uses the kernel's keyrings"},
-    PinningCall{SYS_keyctl, all, KEYCTL_JOIN_SESSION_KEYRING, lineage, "it uses the kernel's keyrings"},
+    PinningCall{SYS_keyctl, all, KEYCTL_JOIN_SESSION_KEYRING, keyring, own_session_keyring},
     PinningCall{SYS_keyctl, all, KEYCTL_LINK, lineage, "it uses the kernel's keyrings"},
 };
 

@@ -8,7 +8,9 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <map>
 #include <sstream>
 
 #include "agent/orders.h"
@@ -73,25 +75,41 @@ std::vector<Mapping> parse_mappings(std::string_view text) {
   return all;
 }
 
-}  // namespace
+template <class T>
+using ByName = std::map<std::string, T, std::less<>>;
+struct Seen {
+  ByName<std::string> texts, links;
+  ByName<std::optional<std::vector<int>>> listings;
+  ByName<std::optional<Inode>> inodes;
+};
+thread_local std::map<pid_t, Seen> still_threads;
 
-std::string path(pid_t tid, std::string_view name) {
-  return tid == self ? fmt::format("/proc/self/{}", name) : fmt::format("/proc/{}/{}", tid, name);
+// A look that has failed is made again.
+template <class T, class Look>
+T once(pid_t tid, ByName<T> Seen::*kind, std::string_view name, Look look) {
+  const auto still = still_threads.find(tid);
+  if (still == still_threads.end()) return look(path(tid, name));
+  ByName<T>& seen = still->second.*kind;
+  if (const auto known = seen.find(name); known != seen.end()) return known->second;
+  T found = look(path(tid, name));
+  if (found != T()) seen.emplace(name, found);
+  return found;
 }
 
-std::string read(pid_t tid, std::string_view name) {
-  const RealFd file = RealFd::open(path(tid, name), O_RDONLY);
+std::string text_in(const RealFd& file) {
   std::string text;
   char piece[16 << 10];
   ssize_t size = 0;
-  while ((size = ::read(file.get(), piece, sizeof piece)) > 0) text.append(piece, size);
+  while ((size = pread(file.get(), piece, sizeof piece, std::ssize(text))) > 0) text.append(piece, size);
   if (size < 0) text.clear();  // A part must not pass for the whole.
   return text;
 }
 
-std::string read_link(pid_t tid, std::string_view name) {
+std::string text_at(const std::string& path) { return text_in(RealFd::open(path, O_RDONLY)); }
+
+std::string target_of(const std::string& link) {
   char bytes[PATH_MAX];
-  const ssize_t size = readlink(path(tid, name).c_str(), bytes, sizeof bytes);
+  const ssize_t size = readlink(link.c_str(), bytes, sizeof bytes);
   std::string target(bytes, std::max<ssize_t>(size, 0));
   // A program reaches the machine's /proc by links in the job's, which are there on any node.
   static const std::string real = fmt::format("/proc/{}/", agent::real_proc_name);
@@ -99,8 +117,8 @@ std::string read_link(pid_t tid, std::string_view name) {
   return target;
 }
 
-std::optional<std::vector<int>> all_numbers_in(pid_t tid, std::string_view name) {
-  const RealFd folder = RealFd::open(path(tid, name), O_RDONLY | O_DIRECTORY);
+std::optional<std::vector<int>> numbers_at(const std::string& path) {
+  const RealFd folder = RealFd::open(path, O_RDONLY | O_DIRECTORY);
   if (!folder) return std::nullopt;
   std::vector<int> numbers;
   alignas(dirent64) std::array<char, 4 << 10> entries;
@@ -117,8 +135,38 @@ std::optional<std::vector<int>> all_numbers_in(pid_t tid, std::string_view name)
   return numbers;
 }
 
+std::optional<Inode> inode_at(const std::string& link) {
+  struct statx found {};
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &found) != 0)
+    return std::nullopt;
+  return Inode{makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino,
+               static_cast<std::uint32_t>(found.stx_mode & S_IFMT)};
+}
+
+}  // namespace
+
+void note_still(pid_t tid) { still_threads[tid] = {}; }
+void forget_still(pid_t tid) { still_threads.erase(tid); }
+void forget_all_still() { still_threads.clear(); }
+
+std::string path(pid_t tid, std::string_view name) {
+  return std::string("/proc/").append(tid == self ? "self" : std::to_string(tid)).append("/").append(name);
+}
+
+std::string read(pid_t tid, std::string_view name) { return text_at(path(tid, name)); }
+
+std::string read_link(pid_t tid, std::string_view name) { return once(tid, &Seen::links, name, target_of); }
+
+std::optional<std::vector<int>> all_numbers_in(pid_t tid, std::string_view name) {
+  return once(tid, &Seen::listings, name, numbers_at);
+}
+
 std::vector<int> numbers_in(pid_t tid, std::string_view name) {
   return all_numbers_in(tid, name).value_or(std::vector<int>{});
+}
+
+bool is_signalfd(pid_t tid, int fd) {
+  return read_link(tid, fmt::format("fd/{}", fd)) == "anon_inode:[signalfd]";
 }
 
 int lowest_free_descriptor(pid_t tid) {
@@ -128,7 +176,7 @@ int lowest_free_descriptor(pid_t tid) {
 }
 
 std::vector<std::string> strings_in(pid_t tid, std::string_view name) {
-  std::vector<std::string> strings = absl::StrSplit(read(tid, name), '\0');
+  std::vector<std::string> strings = absl::StrSplit(once(tid, &Seen::texts, name, text_at), '\0');
   strings.pop_back();  // Each ends in a zero.
   return strings;
 }
@@ -151,8 +199,28 @@ bool waits_at_fifo(pid_t tid) {
   return wait == "wait_for_partner" || wait == "fifo_open";
 }
 
+// It costs more to open than to read, so the last few are kept. That of a thread which has been collected
+// reads as an error, even if another has its ID.
+std::string status_text(pid_t tid) {
+  struct Open {
+    pid_t tid = 0;
+    RealFd file;
+  };
+  thread_local std::array<Open, 4> opens;
+  auto* open = std::ranges::find(opens, tid, &Open::tid);
+  std::string text = open != opens.end() ? text_in(open->file) : "";
+  if (open == opens.end()) --open;
+  if (text.empty()) {
+    *open = Open();
+    *open = {tid, RealFd::open(path(tid, "status"), O_RDONLY)};
+    text = text_in(open->file);
+  }
+  std::rotate(opens.begin(), open, open + 1);
+  return text;
+}
+
 ThreadStatus status(pid_t tid) {
-  const std::string text = read(tid, "status");
+  const std::string text = status_text(tid);
   const std::string_view state = after(text, "\nState:");
   return {.state = state.empty() ? 'X' : state.front(),
           .pending_for_thread = field(text, "\nSigPnd:", 16),
@@ -217,12 +285,7 @@ int flags_of(pid_t tid, int fd) {
 }
 
 std::optional<Inode> inode_behind(pid_t tid, int fd) {
-  struct statx found {};
-  const std::string link = path(tid, fmt::format("fd/{}", fd));
-  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &found) != 0)
-    return std::nullopt;
-  return Inode{makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino,
-               static_cast<std::uint32_t>(found.stx_mode & S_IFMT)};
+  return once(tid, &Seen::inodes, "fd/" + std::to_string(fd), inode_at);
 }
 
 bool program_wants_other_rights(pid_t pid, uid_t user) {

@@ -15,6 +15,12 @@ namespace vproc::native::procfs {
 
 inline constexpr pid_t self = 0;  // Not getpid(), which is no real PID if we are hosted ourselves.
 
+// For a thread that is stopped, and whose descriptors no other can change. Until it is let go, or the agent's
+// turn ends, its links, descriptors, arguments and environment are each read only once.
+void note_still(pid_t tid);
+void forget_still(pid_t tid);
+void forget_all_still();
+
 std::string path(pid_t tid, std::string_view name);
 std::string read(pid_t tid, std::string_view name);
 std::string read_link(pid_t tid, std::string_view name);
@@ -23,6 +29,7 @@ std::vector<int> numbers_in(pid_t tid, std::string_view name);
 // The same, but empty if they cannot be listed.
 std::optional<std::vector<int>> all_numbers_in(pid_t tid, std::string_view name);
 int lowest_free_descriptor(pid_t tid);
+bool is_signalfd(pid_t tid, int fd);
 // The strings of "cmdline" or "environ".
 std::vector<std::string> strings_in(pid_t tid, std::string_view name);
 // Leaves out the empty pieces.
@@ -36,6 +43,7 @@ struct ThreadStatus {
   bool has_memory = false;  // An exit gives that up before it closes any descriptor.
 };
 bool waits_at_fifo(pid_t tid);  // In an open, for the other end.
+std::string status_text(pid_t tid);
 ThreadStatus status(pid_t tid);
 UserIds user_ids(pid_t tid);
 std::vector<pid_t> inner_ids(pid_t tid);  // In each PID namespace below ours, the outermost first.

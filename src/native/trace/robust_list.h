@@ -17,6 +17,7 @@ class RobustList {
   static bool is_taking(const Tracee& tracee, Address word);
 
   bool is_empty() const { return owned_.empty() && pi_links_.empty(); }
+  const std::vector<Address>& owned() const { return owned_; }
   void show_to_kernel() const;
   // For a thread that lives on after all.
   void take_back() const;

@@ -72,8 +72,11 @@ Task Spawned::start(Zygote& zygote, SpawnRequest request) {
   std::vector<int> descriptors;
   Plan plan = plan_for(request, descriptors);
   plan.is_agents_child = zygote.gives_children_to_agent();
-  if (request.may_share_listener && request.clock_lead == zygote.jobs_lead())
-    plan.shared_filter = zygote.share_filter(request.traps);
+  using enum SpawnRequest::Filter;
+  if (request.clock_lead != zygote.jobs_lead()) request.filter = own;
+  if (request.filter == shared) plan.shared_filter = zygote.share_filter(request.traps);
+  if (request.filter == in_turn) filter_loan_ = zygote.lend_filter(request.traps);
+  if (filter_loan_ != nullptr) plan.shared_filter = *filter_loan_;
   make_child(zygote, encode(plan), childs, request.clock_lead);
   heard_filters_ = zygote.heard_filters();
   childs = os::Fd();

@@ -56,8 +56,9 @@ struct SpawnRequest {
   std::vector<Open> opens;
   Traps traps;
   bool is_hurried = false;
-  // With the job's other programs. It then starts sooner, but one thread screens the paths of them all.
-  bool may_share_listener = false;
+  // A program starts sooner with a filter that is loaded already. But one thread screens the paths of all
+  // that have one filter, so frames take turns.
+  enum class Filter : std::uint8_t { own, shared, in_turn } filter = Filter::own;
   // How far its monotonic clocks are to be ahead of ours.
   Duration clock_lead{};
 };
@@ -75,6 +76,7 @@ class Spawned {
   Task start(Zygote& zygote, SpawnRequest request);
 
   pid_t pid() const { return pid_; }
+  const Zygote::FilterLoan& filter_loan() const { return filter_loan_; }
   // Once it has executed the program. Empty if it has had to do without, or shares one that was taken
   // already.
   std::optional<RealFd> take_listener() const;
@@ -92,6 +94,7 @@ class Spawned {
   pid_t pid_ = 0;
   RealFd channel_;
   std::uint32_t shared_filter_ = 0;
+  Zygote::FilterLoan filter_loan_;
   Zygote::HeardFilters heard_filters_;
 };
 

@@ -2,8 +2,10 @@
 
 #include <elf.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/uio.h>
 
+#include "native/trace/procfs.h"
 #include "native/trace/tracer.h"
 
 namespace vproc::native {
@@ -49,12 +51,14 @@ Tracee::Tracee(Tracer& tracer, const ThreadGroup& group, pid_t tid, std::functio
 Tracee::~Tracee() { tracer_.remove(*this); }
 
 void Tracee::resume(int signal) const {
+  procfs::forget_still(tid_);
   answered_at_ = std::chrono::steady_clock::now();
   is_interrupted_ = false;
   ptrace(PTRACE_CONT, target(), nullptr, static_cast<long>(signal));
 }
 
 void Tracee::resume_to_call_boundary(int signal) const {
+  procfs::forget_still(tid_);
   is_interrupted_ = false;
   ptrace(PTRACE_SYSCALL, target(), nullptr, static_cast<long>(signal));
 }
@@ -163,7 +167,16 @@ bool Tracee::write_code(Address at, std::string_view bytes) const {
   return true;
 }
 
-void Tracee::grow_stack_to(Address at) const { ptrace(PTRACE_PEEKDATA, target(), at, nullptr); }
+// The kernel holds the stack to the limit of whoever makes it grow, so we take on the program's meanwhile.
+void Tracee::grow_stack_to(Address at) const {
+  rlimit ours{}, programs{};
+  getrlimit(RLIMIT_STACK, &ours);
+  if (prlimit(target(), RLIMIT_STACK, nullptr, &programs) != 0) programs = ours;
+  const rlimit borrowed{std::clamp(programs.rlim_cur, ours.rlim_cur, ours.rlim_max), ours.rlim_max};
+  setrlimit(RLIMIT_STACK, &borrowed);
+  ptrace(PTRACE_PEEKDATA, target(), at, nullptr);
+  setrlimit(RLIMIT_STACK, &ours);
+}
 
 // Threads that exit mostly do so together, and then none of them holds the lock for long.
 bool Tracee::may_be_slow(Address at, std::size_t size, bool writes) const {

@@ -22,6 +22,9 @@ namespace {
 // carries the child's socket.
 constexpr std::size_t plan_piece = 32 << 10;
 
+// Each takes a thread. So an agent lends none until it has had that many frames.
+constexpr std::size_t most_shared_filters = 8, most_frames_filters = 16;
+
 #ifdef VPROC_SANITIZED
 constexpr bool may_share_memory = false;  // A sanitizer keeps state for each thread.
 #else
@@ -172,10 +175,21 @@ OrErrno<void> Zygote::start() {
 }
 
 std::uint32_t Zygote::share_filter(const Traps& traps) {
-  constexpr std::size_t most = 8;  // Each takes a thread.
-  if (shared_filters_.size() < most) shared_filters_.try_emplace(traps, shared_filters_.size() + 1);
+  if (shared_filters_.size() < most_shared_filters)
+    shared_filters_.try_emplace(traps, shared_filters_.size() + 1);
   const auto known = shared_filters_.find(traps);
   return known == shared_filters_.end() ? 0 : known->second;
+}
+
+Zygote::FilterLoan Zygote::lend_filter(const Traps& traps) {
+  if (++frames_ <= most_frames_filters) return nullptr;
+  const auto [first, last] = frames_filters_.equal_range(traps);
+  const auto idle =
+      std::find_if(first, last, [](const auto& entry) { return entry.second.use_count() == 1; });
+  if (idle != last) return idle->second;
+  if (frames_filters_.size() == most_frames_filters) return nullptr;
+  const std::size_t number = most_shared_filters + frames_filters_.size() + 1;
+  return frames_filters_.emplace(traps, std::make_shared<const std::uint32_t>(number))->second;
 }
 
 // Any other clock than the job's takes a zygote of its own, which ends once it has made the child.

@@ -31,6 +31,10 @@ class Zygote {
   OrErrno<void> make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead);
 
   std::uint32_t share_filter(const Traps& traps);  // Gives a Plan's `shared_filter`.
+  // The same for a frame, which has it to itself for as long as it keeps the result. Null if it is to load
+  // its own.
+  using FilterLoan = std::shared_ptr<const std::uint32_t>;
+  FilterLoan lend_filter(const Traps& traps);
   // Those of the present zygote's shared filters whose listeners the agent has.
   using HeardFilters = std::shared_ptr<std::set<std::uint32_t>>;
   HeardFilters heard_filters() const { return heard_filters_; }
@@ -47,6 +51,8 @@ class Zygote {
   Duration jobs_lead_;
   bool lacks_jobs_clock_ = false;
   std::map<Traps, std::uint32_t> shared_filters_;
+  std::multimap<Traps, FilterLoan> frames_filters_;
+  std::size_t frames_ = 0;  // That have asked for one.
   HeardFilters heard_filters_;
 };
 

@@ -35,8 +35,8 @@ Outcome return_builtin(Invocation& call) {
 
 Outcome exit_builtin(Invocation& call) {
   const int status = status_operand(call);
-  // Once to each: a trap may pass its own signal on to its group, and another signal may keep coming.
-  give_way_to_traps(call.process, ~signals_met_by_traps(call.process.state));
+  // A trap may pass its own signal on to its group.
+  give_way_to_traps(call.process, ~signals_in_traps(call.process.state));
   exit_shell(call.process, is_unconfirmed(status) ? status : status & 0xff);
   return Outcome::Kind::jumped;
 }

@@ -5,10 +5,11 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
-#include "base/input_stamp.h"
 #include "shell/builtins/builtin.h"
 #include "shell/builtins/job_operands.h"
+#include "shell/builtins/kept_outputs.h"
 #include "shell/run/jobs.h"
+#include "shell/run/submitted_script.h"
 #include "shell/run/traps.h"
 
 namespace vproc::shell {
@@ -204,17 +205,6 @@ bool kill_outside(Invocation& call, std::string_view operand, int signal) {
   return true;
 }
 
-// A script that kills or probes a lost need has heard of its end, or no longer wants it.
-Outcome finish_kill(Invocation& call) {
-  JobTable* jobs = call.process.state.jobs.get();
-  for (std::string_view operand : call.operands) {
-    if (operand.starts_with('-')) operand.remove_prefix(1);
-    ShellJob* job = jobs != nullptr ? jobs->find(jobs->number_of(parse_count(operand).value_or(0))) : nullptr;
-    if (job != nullptr) job->loss = Loss::none;
-  }
-  return call.process.scratch().progress.status;
-}
-
 Outcome kill(Invocation& call) {
   Process& process = call.process;
   if (!call.operands.empty() && call.operands.front() == "-l") {
@@ -227,7 +217,7 @@ Outcome kill(Invocation& call) {
   Progress& progress = process.scratch().progress;
   const bool has_target = progress.done < call.operands.size() &&
                           refuse_ended_children(call, is_sent_in_turn(signal) ? 1 : left_in_block(call));
-  if (progress.done >= call.operands.size()) return finish_kill(call);
+  if (progress.done >= call.operands.size()) return progress.status;
   if (!has_target) return Outcome::Kind::again;
   const std::string_view operand = call.operands[progress.done];
   if (kill_outside(call, operand, signal)) {
@@ -369,27 +359,17 @@ Outcome output(Invocation& call) {
   return 0;
 }
 
-// Null unless the path leads to a file with that stamp.
-Stream open_stamped(Process& process, std::string_view stamp, std::string_view path) {
-  if (path.empty() || !S_ISREG(process.stat(path).status.mode))
-    return nullptr;  // A FIFO would keep us waiting.
-  const Stream file = process.open(path, O_RDONLY).stream;
-  if (file == nullptr) return nullptr;
-  const FileStatus found = process.ask([&] { return Io::on_file(file, {}); }).status;
-  const Answer& head = process.ask([&] {
-    return Io::on_file(file, {FileCall::Kind::read, 0, stamped_head_size});
-  });
-  return stamp_of_input(head.data, found.size, found.modified_ns / 1'000'000'000) == stamp ? file : nullptr;
+// For the prologue of `vp run --after`. The wait may outlast this node.
+Outcome await_prerequisites(Invocation& call) {
+  const auto& poll = call.process.services.options.may_begin;
+  keep_submitted_script(call.process);
+  keep_submitted_input(call.process);
+  const std::optional<bool> may_begin = poll ? poll(call.process.self) : true;
+  if (!may_begin) throw Suspended{};
+  return *may_begin ? 0 : 1;
 }
 
-// The job may only have inherited that stdin, so its lack is no failure until it is read.
-Outcome input(Invocation& call) {
-  if (call.operands.size() != 2) raise_error("usage: vpinput STAMP FILE");
-  Process& process = call.process;
-  const Stream file = open_stamped(process, call.operands[0].view(), call.operands[1].view());
-  process.state.descriptors.set(0, file != nullptr ? file : process.services.streams.withheld_input(nullptr));
-  return 0;
-}
+Outcome input(Invocation& call) { return open_submitted_input(call.process) ? 0 : 1; }
 
 }  // namespace
 
@@ -406,6 +386,8 @@ std::span<const Builtin> signal_builtins() {
       {"vptmp", local_tmp, false, 8, own_process},
       {"vpoutput", output},
       {"vpinput", input},
+      {"vpafter", await_prerequisites},
+      {"vpkept", stamp_kept_outputs},
   });
   return table;
 }

@@ -58,8 +58,7 @@ Prefix skip_command_prefix(std::span<const Text> words) {
 Flow run_external(Process& process, const Instruction& instruction, const Prefix& prefix) {
   const std::string_view path = prefix.default_path ? default_path : process.value_of(names::path);
   try {
-    if (instruction.has(Instruction::last) && !has_trap_actions(process.state) &&
-        !has_unheard_loss(process.state)) {
+    if (instruction.has(Instruction::last) && !has_trap_actions(process.state)) {
       return exec_program(process, prefix.length, path);
     }
     return run_program(process, prefix.length, path);

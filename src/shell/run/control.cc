@@ -60,7 +60,8 @@ void pop_frame(Process& process) {
                         [&](Handler& handler) {
                           go_back(state, handler.back);
                           if (handler.signal != 0)
-                            state.in_handler = std::ranges::count_if(state.frames, is_signals_trap) > 1;
+                            state.in_handler = std::ranges::count_if(state.frames, is_signals_trap) > 1 ||
+                                               is_done_with_traps(state);
                           // Unless it is being resumed, a command that was interrupted is given up.
                           if (handler.interrupted != nullptr) swap_scope_beneath_handler(state);
                         }},
@@ -172,19 +173,11 @@ void abandon_command(Process& process, int status, bool to_prompt) {
   drop_command(process);
 }
 
-bool has_unheard_loss(const State& state) { return state.jobs != nullptr && state.jobs->has_unheard_loss(); }
-
-void report_unheard_loss(Process& process) {
-  if (has_unheard_loss(process.state) && !Kernel::is_interrupted(process.self))
-    process.self.add_notice({std::string(need_lost_unheard)});
-}
-
 Flow resume_frame(Process& process) {
   State& state = process.state;
   if (state.frames.empty()) {
     if (start_exit_trap(process)) return Flow::again;
     if (process.services.streams.holds_up_exit(process.self)) return Flow::blocked;
-    if (state.status == 0) report_unheard_loss(process);
     process.self.exit(Status::exited(state.status));
     process.has_ended = true;
     return Flow::blocked;

@@ -44,7 +44,5 @@ void abandon_command(Process& process, int status, bool to_prompt = false);
 Flow resume_frame(Process& process);
 
 // Of a need that the shell has collected, and its script has not waited for.
-bool has_unheard_loss(const State& state);
-void report_unheard_loss(Process& process);  // Once the script can no longer wait.
 
 }  // namespace vproc::shell

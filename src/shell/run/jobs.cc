@@ -161,7 +161,6 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
     if (lists == ForkSite::Lists::traps) child.traps = traps_for_subshell(parent, true);
     if (lists == ForkSite::Lists::jobs && parent.jobs != nullptr) {
       child.jobs = std::make_unique<JobTable>(*parent.jobs);
-      child.jobs->forget_losses();
       process.burn(child.jobs->footprint());
     }
     if (input != nullptr) child.descriptors.set_like_siblings(0, std::exchange(input, nullptr));
@@ -299,20 +298,16 @@ bool reap(Process& process) {
   while (process.fuel > 0) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return true;
-    const auto& [pid, status, usage, may_have_changed_room, shares_stop, node, loss] = **news;
+    const auto& [pid, status, usage, may_have_changed_room, shares_stop, node, stands_for_need, user] =
+        **news;
     const bool with_shell = shares_stop && state.waits_through_stops && !process.is_interactive();
     state.may_have_moved_folder = state.settings->folder.grip.shared->is_held_open;
     state.glanced_in_vain = false;
     if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr) charge_search(&state.foreground->job);
-    if (state.foreground != nullptr && state.foreground->job.record(pid.number, status, with_shell)) {
-      state.foreground->job.loss = std::max(state.foreground->job.loss, loss);
-      continue;
-    }
+    if (state.foreground != nullptr && state.foreground->job.record(pid.number, status, with_shell)) continue;
     if (state.jobs == nullptr) continue;
-    ShellJob* job = state.jobs->find(state.jobs->number_of(pid.number));
-    charge_search(job);
-    if (job != nullptr) job->loss = std::max(job->loss, loss);
+    charge_search(state.jobs->find(state.jobs->number_of(pid.number)));
     state.jobs->record(pid.number, status, with_shell);
   }
   return false;

@@ -103,6 +103,13 @@ std::string prepare_to_open(Process& process, std::string_view path) {
   return followed.names.empty() ? ties::normal_path(whole) : followed.names.front();
 }
 
+void go_home(Process& process) {
+  process.forget_answers();
+  note_surroundings(process.state, process.self, process.services);
+  process.self.note(NeedsHome{});
+  throw Suspended{};
+}
+
 First first_step_of(const Process& process, const Position& start) {
   int budget = 128;  // In instructions, which also bounds the depth of calls.
   return first_in(process, *start.code, start.next, budget);

@@ -8,6 +8,8 @@ namespace vproc::shell {
 // Before an open: where the path leads, through links. Throws Suspended while the shell is on its way to the
 // other end of a FIFO there, so it must come before the instruction changes anything.
 std::string prepare_to_open(Process& process, std::string_view path);
+// For a call that has given `only_at_home`. Throws Suspended, and the instruction starts over there.
+[[noreturn]] void go_home(Process& process);
 void note_opened(Process& process, const std::string& reached, int flags, const Answer& opened);
 void note_directory(Process& process, const std::string& physical_path);
 // `self` is the shell's own vproc or its new child's. `operands` leave out the program's name.

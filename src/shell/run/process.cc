@@ -6,6 +6,7 @@
 #include <climits>
 #include <cstring>
 
+#include "base/only_at_home.h"
 #include "base/refused_mount.h"
 #include "shell/run/like_machines.h"
 #include "shell/run/local_things.h"
@@ -132,12 +133,13 @@ void Process::complain(std::string_view message) { write(2, complaint(message));
 void Process::remember(std::optional<IoResult> result) {
   if (!result) throw Suspended{};
   require_answer(result->error);
+  if (result->error == only_at_home) go_home(*this);
   if (result->error == refused_mount)
     throw ShellError{.message = std::string(describe_errno(refused_mount)), .is_fatal = true};
   if (scratch().answers.size() == max_answers) raise_error("the command looks at too many files");
   burn(1024 + result->data.size() + result->names.size() * bytes_per_fuel);
   scratch().answers.push_back({result->error, std::move(result->data), std::move(result->stream),
-                               result->status, std::move(result->names)});
+                               result->status, std::move(result->names), result->count});
 }
 
 void Process::check_folder() {

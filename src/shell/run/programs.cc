@@ -1,11 +1,14 @@
 #include "shell/run/programs.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include "room/default_needs.h"
 
 #include "base/first_line.h"
 #include "base/launch_variables.h"
+#include "base/system_tools.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
 #include "shell/run/like_machines.h"
@@ -40,7 +43,8 @@ Program program_of(Process& process, std::string path, Words words, Role role) {
                   .limits = settings.limits,
                   .niceness = settings.niceness,
                   .scheduling = settings.scheduling,
-                  .descriptors = process.state.descriptors};
+                  .descriptors = process.state.descriptors,
+                  .script = settings.briefing.for_interpreter};
   std::size_t size = 0;
   const auto count = [&](std::size_t bytes) {
     size += bytes + 1 + sizeof(char*);
@@ -72,6 +76,7 @@ std::unique_ptr<Pproc> new_shell(Process& process, Program program) {
   State state = initial_state(std::move(program), process.services);
   state.settings->folder = process.state.settings->folder;
   state.settings->briefing = process.state.settings->briefing.of_script();
+  state.settings->briefing.for_interpreter = process.state.settings->briefing.for_interpreter;
   state.settings->briefing.knows_folder = true;
   state.may_have_moved_folder = process.state.may_have_moved_folder;
   return std::make_unique<Shell>(process.services, std::move(state));
@@ -111,39 +116,60 @@ const Answer& load_header(Process& process, std::string_view path) {
 
 bool is_named_vsh(std::string_view path) { return path == "vsh" || path.ends_with("/vsh"); }
 
-// The start of our command line, if the file is a script for us: it names vsh, or execve would say ENOEXEC.
-std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::string_view first_line) {
-  if (first_line.starts_with("\177ELF")) return std::nullopt;
-  std::vector<std::string> words{"vsh"};
-  if (first_line.starts_with("#!")) {
-    const std::vector<std::string> given = interpreter_and_options(first_line);
-    if (given.empty()) return std::nullopt;
-    const std::string_view interpreter = given.front();
-    const bool is_vsh =
-        is_named_vsh(interpreter) ||
-        (interpreter.starts_with('/') && is_start_of_vsh(load_header(process, interpreter).data));
-    if (!is_vsh) return std::nullopt;
-    words.insert(words.end(), given.begin() + 1, given.end());
+// Whether the file names vsh, or execve would say ENOEXEC.
+bool is_script_for_vsh(Process& process, const FirstLine& line, std::string_view head) {
+  if (line.interpreter.empty()) return !head.starts_with("\177ELF") && !head.starts_with("#!");
+  if (!head.starts_with("#!")) return true;
+  return are_only_options(line.options) &&
+         (is_named_vsh(line.interpreter) || (line.interpreter.starts_with('/') &&
+                                             is_start_of_vsh(load_header(process, line.interpreter).data)));
+}
+
+bool is_systems_tool(Process& process, std::string_view name, std::string_view search_path) {
+  process.effort.add(search_path.size() / 4);
+  if (process.services.launcher == nullptr ||
+      process.state.settings->briefing.plain_path == digest_of_path(search_path))
+    return true;
+  const std::vector<std::string> folders = folders_before_systems(search_path);
+  return folders.empty() ||
+         !search(process, name, fmt::to_string(fmt::join(folders, ":")), X_OK, /*compares=*/false);
+}
+
+// Null unless the process is the attempt of a `need --keep`. Even our own programs are then real ones.
+std::unique_ptr<Pproc> load_kept_frame(Process& process, Words words, std::string_view search_path) {
+  const Tenancy* tenancy = Kernel::tenancy_of(process.self);
+  KeptLauncher* keepers = process.services.options.keepers;
+  if (keepers == nullptr || tenancy == nullptr || tenancy->leases.empty()) return nullptr;
+  const Box<Keeping>& keeping = tenancy->leases.front().terms.keeping;
+  if (!keeping) return nullptr;
+  Program program = program_of(process, "", words, Role::command);
+  if (!keeping->left) {
+    const OrErrno<std::string> path = search(process, words.front(), search_path, X_OK, /*compares=*/false);
+    if (!path) cannot_run(words.front(), path.error());
+    if (read_first_line(load_header(process, *path).data).kind == FirstLine::Kind::from_windows)
+      throw ShellError{fmt::format("{}: {}", words.front().view(), advice_on_windows_lines), 127};
+    program.path = *path;
+    program.directory = directory_for_program(process);
   }
-  words.emplace_back("--");
-  return words;
+  return *keepers->launch(std::move(program));
 }
 
 std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path,
                                     Role role = Role::command) {
+  if (std::unique_ptr<Pproc> frame = load_kept_frame(process, words, search_path)) return frame;
   const std::string_view name = words.front();
   if (const std::vector<Text> operands = under_job_need(process.self, name, words);
       name == "need" || !operands.empty()) {
     return name == "need" ? start_need(process, words.subspan(1))
                           : start_need(process, operands, /*only_programs=*/true);
   }
-  if (name == "sleep") {
+  if (name == "sleep" && is_systems_tool(process, name, search_path)) {
     process.effort.add(2 * words.size());
     SleepState state{parse_sleep(words.subspan(1)), Text(join(words, max_listed_command)),
                      process.state.descriptors};
     return std::make_unique<Sleeper>(process.services, std::move(state));
   }
-  if (name == "setsid") return executor(process, words);
+  if (name == "setsid" && is_systems_tool(process, name, search_path)) return executor(process, words);
   if (name == "vsh") return new_shell(process, program_of(process, "", words, role));
 
   const OrErrno<std::string> path = search(process, name, search_path, X_OK, /*compares=*/false);
@@ -154,23 +180,22 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.
   if (is_start_of_vsh(header.data) || (header.error != 0 && is_named_vsh(*path)))
     return new_shell(process, std::move(program));
-  if (has_windows_first_line(header.data))
+  const FirstLine line = read_first_line(header.data);
+  if (line.kind == FirstLine::Kind::from_windows)
     throw ShellError{fmt::format("{}: {}", name, advice_on_windows_lines), 127};
-  if (const std::vector<std::string> interpreter = displaced_interpreter(header.data); !interpreter.empty()) {
+  if (!line.launcher.empty()) {
     if (role == Role::interpreter) cannot_run(name, ENOEXEC);
-    std::vector<Text> command(interpreter.begin(), interpreter.end());
+    std::vector<Text> command(line.launcher.begin(), line.launcher.end());
     command.emplace_back(*path);
     command.insert(command.end(), words.begin() + 1, words.end());
     return load_program(process, command, search_path, Role::interpreter);
   }
-  const std::string_view first_line = std::string_view(header.data).substr(0, header.data.find('\n'));
-  const std::optional<std::vector<std::string>> options =
-      header.error == 0 ? options_for_vsh(process, first_line) : std::nullopt;
-  if (options) {
+  if (header.error == 0 && is_script_for_vsh(process, line, header.data)) {
     require_like_machine(process, name, search_path);
-    if (first_line.find('\0') != std::string_view::npos) cannot_run(name, ENOEXEC);
+    if (line.interpreter.empty() && line.kind == FirstLine::Kind::program) cannot_run(name, ENOEXEC);
     program.arguments.front() = *path;
-    program.arguments.insert(program.arguments.begin(), options->begin(), options->end());
+    program.arguments.insert(program.arguments.begin(), {"vsh", "--"});
+    program.arguments.insert(program.arguments.begin() + 1, line.options.begin(), line.options.end());
     return new_shell(process, std::move(program));
   }
   if (process.services.launcher == nullptr) cannot_run(name, ENOSYS);
@@ -242,12 +267,16 @@ void let_go_of_outputs(State& state) {
 
 std::vector<Text> under_job_need(const Vproc& self, std::string_view program, std::span<const Text> command) {
   const ProgramNeeds& needs = self.job().needs;
-  if (needs.empty() || Kernel::tenancy_of(self) != nullptr) return {};
+  if (needs.empty()) return {};
   auto options = needs.find(std::string(last_component(program)));
   if (options == needs.end() && command.size() > 1 && stands_for_its_script(program))
     options = needs.find(std::string(last_component(command[1])));
   if (options == needs.end()) return {};
-  std::vector<Text> operands(options->second.begin(), options->second.end());
+  const Tenancy* tenancy = Kernel::tenancy_of(self);
+  const auto asked =
+      room::options_to_ask(options->second, tenancy != nullptr ? &tenancy->counted.or_blank() : nullptr);
+  if (!asked) return {};
+  std::vector<Text> operands(asked->begin(), asked->end());
   operands.emplace_back("--");
   operands.insert(operands.end(), command.begin(), command.end());
   return operands;
@@ -305,7 +334,8 @@ Flow run_program(Process& process, std::size_t first, std::string_view path) {
 
 Flow exec_program(Process& process, std::size_t first, std::string_view path) {
   const Words words = Words(process.scratch().words).subspan(first);
-  if (words.front() == "setsid") return run_setsid(process, first);
+  if (words.front() == "setsid" && is_systems_tool(process, words.front(), path))
+    return run_setsid(process, first);
   std::unique_ptr<Pproc> replacement = load_program(process, words, path);
   if (process.has_signal()) {
     start_trap(process);
@@ -319,7 +349,6 @@ Flow exec_program(Process& process, std::size_t first, std::string_view path) {
   } else {
     process.services.room.close_way_back(process.self);
   }
-  report_unheard_loss(process);
   process.self.exec(std::move(replacement));
   process.has_ended = true;
   return Flow::blocked;

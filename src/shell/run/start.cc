@@ -125,6 +125,7 @@ struct CommandLine {
   Arguments arguments;
   bool has_text = false;  // By -c, or to call `need`.
   bool is_login = false;  // By -l.
+  Box<SubmittedScript> for_interpreter;
 };
 
 CommandLine calling_need(const Text& name, Arguments operands) {
@@ -145,23 +146,57 @@ std::optional<CommandLine> wait_for_job_need(Process& process, const Text& scrip
   return calling_need(script, make_arguments(operands));
 }
 
-// For a script that no client has looked at.
-std::string read_first_line(Process& process) {
-  constexpr std::size_t longest = 256;
+// For a script that no client has looked at, or that was sent though it is not for vsh.
+std::string head_of_script(Process& process) {
+  constexpr std::size_t longest = 1 << 20;
   const std::span<const Text> words = process.state.arguments.list();
   if (!process.state.settings->briefing.heeds_first_line || words.size() < 2 || words[0] != "--") return {};
+  if (const std::optional<std::string> text = submitted_script(process, words[1]))
+    return text->substr(0, longest);
   return process.ask_about(words[1], [&] { return Io::load(process.absolute(words[1]), longest); }).data;
 }
 
-CommandLine calling_program(const Text& name, std::string_view head, std::span<const Text> words) {
-  const std::vector<std::string> interpreter = displaced_interpreter(head);
+// As Linux reads a `#!` line: the interpreter, and all the rest as one word.
+std::vector<std::string> kernels_interpreter(std::string_view head) {
+  const std::string_view line = head.substr(2, head.find('\n') - 2);
+  const std::size_t begin = line.find_first_not_of(" \t"), end = line.find_first_of(" \t", begin);
+  std::vector<std::string> words{std::string(line.substr(begin, end - begin))};
+  if (words.front().find('/') == std::string::npos) words.front().insert(0, "./");
+  if (const std::size_t rest = line.find_first_not_of(" \t", end); rest != line.npos)
+    words.emplace_back(line.substr(rest, line.find_last_not_of(" \t") + 1 - rest));
+  return words;
+}
+
+// Some interpreters make their script's path absolute, and some follow its links too.
+SubmittedScript with_paths(Process& process, const std::string& file, std::string text) {
+  const auto resolved = [&](std::string_view name) {
+    const Answer& found = process.ask([&] { return Io::resolve(process.absolute(name)); });
+    return found.error == 0 ? found.data : process.absolute(name);
+  };
+  const std::string given = file.starts_with('/') ? file : resolved(".") + '/' + file;
+  return {{given, process.absolute(file), resolved(file)}, std::move(text)};
+}
+
+// The file is not executed if its text was sent, since even its first line may have changed.
+CommandLine calling_program(Process& process, std::string_view head, std::span<const Text> words) {
+  const Text& name = process.state.settings->name;
+  const std::string_view given = words.front().view();
+  const std::string file = fmt::format("{}{}", given.find('/') == std::string_view::npos ? "./" : "", given);
+  const FirstLine first = read_first_line(head);
+  CommandLine line{.input = {.file = name, .text = Text(R"(exec "$@")")}, .name = name};
+  std::vector<std::string> interpreter = first.launcher;
+  std::optional<std::string> text = submitted_script(process, given);
+  if (text && !first.interpreter.empty()) {
+    if (std::optional<CommandLine> waiting = wait_for_job_need(process, words.front()))
+      return std::move(*waiting);
+    if (head.starts_with("#!")) interpreter = kernels_interpreter(head);
+    line.for_interpreter = with_paths(process, file, std::move(*text));
+  }
   std::vector<Text> command(interpreter.begin(), interpreter.end());
-  const std::string_view file = words.front().view();
-  command.emplace_back(fmt::format("{}{}", file.find('/') == std::string_view::npos ? "./" : "", file));
+  command.emplace_back(file);
   command.insert(command.end(), words.begin() + 1, words.end());
-  return {.input = {.file = name, .text = Text(R"(exec "$@")")},
-          .name = name,
-          .arguments = make_arguments(command)};
+  line.arguments = make_arguments(command);
+  return line;
 }
 
 CommandLine read_command_line(Process& process) {
@@ -169,11 +204,12 @@ CommandLine read_command_line(Process& process) {
   CommandLine result{.name = state.settings->name};
   std::span<const Text> words = state.arguments.list();
   if (is_need(result.name)) return calling_need(result.name, state.arguments);
-  const std::string head = read_first_line(process);
-  if (is_shell_script_from_windows(head)) raise_error("{}: {}", words[1].view(), advice_on_windows_lines);
-  if (!is_shell_script(head)) return calling_program(result.name, head, words.subspan(1));
-  std::vector<Text> with_options;
-  for (const std::string& option : shebang_options(head, {})) with_options.emplace_back(option);
+  const std::string head = head_of_script(process);
+  const FirstLine line = read_first_line(head);
+  if (line.kind == FirstLine::Kind::from_windows)
+    raise_error("{}: {}", words[1].view(), advice_on_windows_lines);
+  if (line.kind == FirstLine::Kind::program) return calling_program(process, head, words.subspan(1));
+  std::vector<Text> with_options(line.options.begin(), line.options.end());
   if (!with_options.empty()) {
     with_options.insert(with_options.end(), words.begin(), words.end());
     words = with_options;
@@ -183,7 +219,7 @@ CommandLine read_command_line(Process& process) {
     has_text = has_text || letter == 'c';
     result.is_login = result.is_login || letter == 'l';
     chose_monitor = chose_monitor || letter == 'm';
-    return letter == 'c' || letter == 'l' || letter == 'p';  // -p keeps privileges, which vsh never drops.
+    return letter == 'c' || letter == 'l';
   }));
   const auto take = [&] { return std::exchange(words, words.subspan(1)).front(); };
   if (!words.empty() && (words.front() == "-" || words.front() == "--")) take();
@@ -298,7 +334,10 @@ Flow start_shell(Process& process) {
   Settings& settings = unshare(state.settings);
   const bool hands_on = is_need(settings.name);
   settings.name = command_line.name;
-  settings.briefing = command_line.has_text ? settings.briefing.of_script() : Briefing{};
+  if (!command_line.for_interpreter) command_line.for_interpreter = settings.briefing.for_interpreter;
+  settings.briefing = command_line.has_text ? settings.briefing.of_script()
+                                            : Briefing{.plain_path = settings.briefing.plain_path};
+  settings.briefing.for_interpreter = std::move(command_line.for_interpreter);
   settings.shell_pid = process.self.pid().number;
   // To ignore SIGCHLD would be to lose our children's statuses.
   if (!hands_on) process.self.set_disposition(SIGCHLD, Disposition::default_action);

@@ -1,5 +1,6 @@
 #include "shell/run/submitted_script.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <xxhash.h>
 
@@ -12,9 +13,9 @@ constexpr std::size_t longest_copy = 4 << 20;  // More than a client may send.
 
 }  // namespace
 
-std::string name_of_copy(std::string_view script) {
-  const XXH128_hash_t hash = XXH3_128bits(script.data(), script.size());
-  return fmt::format("script-{:016x}{:016x}", hash.high64, hash.low64);
+std::string name_of_copy(std::string_view kind, std::string_view text) {
+  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
+  return fmt::format("{}-{:016x}{:016x}", kind, hash.high64, hash.low64);
 }
 
 void keep_submitted_script(Process& process) {
@@ -32,10 +33,43 @@ std::optional<std::string> submitted_script(Process& process, std::string_view n
   for (const std::string_view path : {std::string_view(copy), name}) {
     const Answer& text =
         process.ask_about(path, [&] { return Io::load(process.absolute(path), longest_copy); });
-    if (text.error == 0 && copy.ends_with(name_of_copy(text.data))) return text.data;
+    if (text.error == 0 && copy.ends_with(name_of_copy("script", text.data))) return text.data;
   }
   throw ShellError{fmt::format("{} has changed since the job was submitted, and its copy is lost", name),
                    126};
+}
+
+int keep_submitted_input(Process& process) {
+  const Briefing& briefing = process.state.settings->briefing;
+  if (briefing.input.empty() || briefing.input_copy.empty()) return 0;
+  return process.ask([&] {
+                  return Io::stamp(local::MakeReceipt{briefing.input_copy, briefing.input});
+                })
+      .error;
+}
+
+bool open_submitted_input(Process& process) {
+  const Briefing& briefing = process.state.settings->briefing;
+  const std::string& copy = briefing.input_copy;
+  Stream input = process.services.streams.withheld_input(nullptr);
+  if (!copy.empty()) {
+    const auto fail = [&](std::string_view why) {
+      process.self.add_notice({fmt::format("the job cannot be given its input, {}: {}", copy, why)});
+      return false;
+    };
+    if (briefing.input.empty()) {  // It may be torn, if the first attempt was lost as it began.
+      const Answer& kept = process.ask_about(copy, [&] { return Io::load(copy, longest_copy); });
+      if (!copy.ends_with(name_of_copy("input", kept.data))) return fail("that copy is lost or damaged");
+    } else if (const int error = keep_submitted_input(process); error != 0) {
+      return fail(describe_errno(error));
+    }
+    const Answer& opened = process.open(copy, O_RDONLY);
+    if (opened.error != 0) return fail(describe_errno(opened.error));
+    input = opened.stream;
+  }
+  process.state.descriptors.set(0, input);
+  unshare(process.state.settings).briefing.input = {};
+  return true;
 }
 
 }  // namespace vproc::shell

@@ -26,10 +26,14 @@ const Trap* find_trap(const State& state, int signal) {
   return trap != state.traps.end() && !trap->inherited ? &*trap : nullptr;
 }
 
+void count_traps_left(Process& process) {
+  constexpr std::size_t latecomers = 16;
+  if (!process.state.traps_left)
+    process.state.traps_left = static_cast<std::uint32_t>(process.self.pending_count() + latecomers);
+}
+
 void enter(Process& process, const Trap& trap) {
   State& state = process.state;
-  if (auto* outer = innermost<Handler>(state); outer != nullptr && trap.signal != 0)
-    outer->nested |= bit_of(trap.signal);
   Handler handler{
       {std::exchange(state.at, {}), std::exchange(state.tested, false)}, trap.signal, state.status};
   const bool in_scope = !state.frames.empty() && std::holds_alternative<Scope>(state.frames.back()) &&
@@ -98,6 +102,9 @@ void start_trap(Process& process) {
   int signal = std::exchange(state.due_signal, 0);
   if (signal == 0) signal = process.self.take_signal().value_or(SignalInfo{}).signal;
   if (signal == 0) return;
+  if (state.is_exiting) count_traps_left(process);
+  if (state.traps_left > 0U) --*state.traps_left;
+  if (!process.self.has_signal()) state.traps_left.reset();
   if (const Trap* trap = find_trap(state, signal)) {
     state.in_handler = true;
     enter(process, *trap);
@@ -115,21 +122,24 @@ void give_way_to_traps(Process& process, SignalMask signals) {
            default_action(trap.signal) == DefaultAction::terminate &&
            (process.self.pending() & signals & bit_of(trap.signal)) != 0;
   };
-  if (process.self.has_signal() && std::ranges::any_of(state.traps, is_due) &&
-      std::ranges::count_if(state.frames, is_signals_trap) < most_nested)
-    throw Interrupted{};
+  if (!process.self.has_signal() || std::ranges::none_of(state.traps, is_due) ||
+      std::ranges::count_if(state.frames, is_signals_trap) >= most_nested)
+    return;
+  count_traps_left(process);
+  if (state.traps_left != 0U) throw Interrupted{};
 }
+
+bool is_done_with_traps(const State& state) { return state.is_exiting && state.traps_left == 0U; }
 
 bool is_signals_trap(const Frame& frame) {
   const auto* handler = std::get_if<Handler>(&frame);
   return handler != nullptr && handler->signal != 0;
 }
 
-SignalMask signals_met_by_traps(const State& state) {
+SignalMask signals_in_traps(const State& state) {
   SignalMask signals = 0;
   for (const Frame& frame : state.frames) {
-    if (const auto* handler = std::get_if<Handler>(&frame))
-      signals |= handler->nested | (handler->signal != 0 ? bit_of(handler->signal) : 0);
+    if (is_signals_trap(frame)) signals |= bit_of(std::get<Handler>(frame).signal);
   }
   return signals;
 }
@@ -139,6 +149,7 @@ bool start_exit_trap(Process& process) {
   const Trap* trap = find_trap(state, 0);
   if (trap == nullptr || state.is_exiting) return false;
   state.is_exiting = true;
+  state.in_handler |= is_done_with_traps(state);
   enter(process, *trap);
   return true;
 }

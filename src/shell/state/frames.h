@@ -82,7 +82,6 @@ struct Handler {
   int signal = 0;  // 0 for EXIT.
   int status = 0;
   std::unique_ptr<Scratch> interrupted;  // If a command was about to fork.
-  SignalMask nested = 0;                 // The signals whose traps have run inside it.
 };
 
 using Frame = std::variant<Input, FunctionCall, Loop, Scope, Handler>;

@@ -148,14 +148,6 @@ JobTable::Number JobTable::first_done() {
 
 bool JobTable::has_running() const { return unfinished_ > stopped_alone_; }
 
-bool JobTable::has_unheard_loss() const {
-  return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second.loss != Loss::none; });
-}
-
-void JobTable::forget_losses() {
-  for (auto& [number, job] : jobs_) job.loss = Loss::none;
-}
-
 void JobTable::forget_finished() {
   while (const Number number = first_done()) take(number);
   retired_.clear();

@@ -37,7 +37,6 @@ struct ShellJob {
   bool pipefail = false;
   bool is_named = false;                 // The script has had its PID from `$!`.
   bool changed = false;                  // Since the user was last told.
-  Loss loss = Loss::none;                // That any member has told of.
   std::uint32_t ended = 0, stopped = 0;  // How many of the members. Only `record` changes a status.
 };
 
@@ -71,8 +70,6 @@ class JobTable {
   Number first_done();
   bool has_unfinished() const { return unfinished_ > 0; }
   bool has_running() const;  // One that was stopped along with the shell counts.
-  bool has_unheard_loss() const;
-  void forget_losses();  // In the copy that a subshell has only to list.
   void forget_finished();
   std::vector<Number> numbers() const;  // Rising.
   std::pair<Number, Number> current_and_previous() const;

@@ -27,6 +27,7 @@ enum class Option : std::uint8_t {
   hashall,
   nolog,
   pipefail,
+  privileged,  // It keeps privileges, which vsh never drops.
 };
 
 struct OptionName {
@@ -36,24 +37,10 @@ struct OptionName {
 
 // In the order of Option.
 inline constexpr auto option_names = std::to_array<OptionName>({
-    {'e', "errexit"},
-    {'f', "noglob"},
-    {'I', "ignoreeof"},
-    {'i', "interactive"},
-    {'m', "monitor"},
-    {'n', "noexec"},
-    {'s', "stdin"},
-    {'x', "xtrace"},
-    {'v', "verbose"},
-    {'V', "vi"},
-    {'E', "emacs"},
-    {'C', "noclobber"},
-    {'a', "allexport"},
-    {'b', "notify"},
-    {'u', "nounset"},
-    {'h', "hashall"},
-    {0, "nolog"},
-    {0, "pipefail"},
+    {'e', "errexit"}, {'f', "noglob"},    {'I', "ignoreeof"}, {'i', "interactive"}, {'m', "monitor"},
+    {'n', "noexec"},  {'s', "stdin"},     {'x', "xtrace"},    {'v', "verbose"},     {'V', "vi"},
+    {'E', "emacs"},   {'C', "noclobber"}, {'a', "allexport"}, {'b', "notify"},      {'u', "nounset"},
+    {'h', "hashall"}, {0, "nolog"},       {0, "pipefail"},    {'p', "privileged"},
 });
 
 struct Options {

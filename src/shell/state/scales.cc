@@ -76,6 +76,8 @@ void Scales::add(const Settings& settings) {
   add(settings.folder.path);
   add(settings.folder.logical_path);
   if (settings.briefing.script) add(*settings.briefing.script);
+  add(settings.briefing.input);
+  add(settings.briefing.for_interpreter.or_blank().text);
   for (const auto& [name, value] : settings.aliases) own_ += bytes_per_entry + name.size() + value.size();
   for (const auto& [name, path] : settings.hashed) own_ += bytes_per_entry + name.size() + path.size();
 }

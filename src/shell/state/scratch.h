@@ -58,6 +58,7 @@ struct Answer {
   Stream stream;
   FileStatus status;
   std::vector<std::string> names;
+  std::uint64_t count = 0;
 };
 
 // How far a builtin that works through its operands one by one has got.

@@ -73,7 +73,8 @@ struct State {
   std::uint32_t most_kib =
       0;  // The most that it has been weighed at, on any node, since it last shrank by half.
   std::optional<RunAhead> ahead;
-  std::uint8_t due_signal = 0;  // Taken by `wait`; its trap runs next.
+  std::optional<std::uint32_t> traps_left;  // That it runs before it leaves: see run/traps.h.
+  std::uint8_t due_signal = 0;              // Taken by `wait`; its trap runs next.
   bool started = false;
   bool tested = false;      // Inside a command whose failure does not count for `set -e`.
   bool in_handler = false;  // Of a signal.

@@ -53,6 +53,9 @@ struct Task {
   bool interrupted = false;
   std::optional<RequestName> repeats;  // A request that it left unanswered on another node.
   std::optional<Detour> detour;
+  // See first_reads.h: the read that it is to be once it has waited, and what that wait has found.
+  std::optional<Read> held_read;
+  enum class Found : std::uint8_t { nothing, data, end } found = Found::nothing;
 };
 
 using WaiterHook =

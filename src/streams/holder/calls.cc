@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/callbacks.h"
+#include "streams/holder/first_reads.h"
 #include "streams/marks.h"
 #include "streams/streams.h"
 
@@ -57,9 +58,8 @@ void end_for_withheld_input(Vproc& reader, bool has_taken_bytes) {
 
 void end_for_missing_input(Vproc& reader) {
   reader.add_notice(
-      {"the job read its stdin, a file that has changed, has gone or cannot be opened on the farm: keep it "
-       "in "
-       "a folder that the farm shares, or give the job </dev/null"});
+      {"the job read a stdin that was not kept for it: submit it with --input - to give it a pipe, or with "
+       "</dev/null to give it nothing"});
   Kernel::note_input(reader, 0);
   reader.exit(Status::exited(1));
 }
@@ -161,14 +161,14 @@ void check_opened(Call& call, Stream stream, Operation check) {
 
 }  // namespace
 
-Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
-             ClientRoutes& clients, Deferral& deferral, FarStamps& far_stamps, Notify notify)
-    : files_(files),
+Calls::Calls(Timers& timers, Kernel& kernel, FileSystem& files, Descriptions& descriptions,
+             Holdings& holdings, ClientRoutes& clients, Deferral& deferral, Notify notify)
+    : kernel_(kernel),
+      files_(files),
       descriptions_(descriptions),
       holdings_(holdings),
       clients_(clients),
       deferral_(deferral),
-      far_stamps_(far_stamps),
       notify_(std::move(notify)),
       fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }),
       patience_timer_(timers, [this] { give_up_calls(); }) {}
@@ -197,7 +197,7 @@ bool Calls::advance(const std::shared_ptr<Call>& call, Vproc& self) {
   call->job = self.job().id;
   call->caller = self.pid();
   call->is_polled = true;
-  while (step(call, self)) {
+  while (admit_call(kernel_, self, *call) && (step(call, self) || go_on_from_wait(*call))) {
   }
   call->is_polled = false;
   if (call->task.stage != Stage::done || !survives_loss(*call, self) || !accounts_for_input(*call, self))
@@ -362,7 +362,6 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
             done(reply.map(&local::Reply::paths));
           });
     case Kind::stamp:
-      if (op.size != 0) return stamp_afar(call, op, job);
       return files_.tend(job, decode<local::Request>(op.path).value_or(local::Stamp{}),
                          [done = into(call, &IoResult::data)](const OrErrno<local::Reply>& reply) {
                            done(reply.map(&local::Reply::digest));
@@ -370,14 +369,6 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
     case Kind::home_of: return files_.home_of(job, op.path, into(call, &IoResult::data));
   }
   call->end(EINVAL);
-}
-
-// The operation's `size` is the node.
-void Calls::stamp_afar(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job) {
-  const std::optional<local::Request> request = decode<local::Request>(op.path);
-  const auto* run = request ? std::get_if<local::StampRun>(&*request) : nullptr;
-  if (run == nullptr) return call->end(EINVAL);
-  far_stamps_.take(static_cast<NodeId>(op.size), job, *run, into(call, &IoResult::data));
 }
 
 bool Calls::open_without_files(Call& call, const PathOperation& open, const Vproc& self) {

@@ -4,7 +4,7 @@
 #include "base/lifetime.h"
 #include "streams/holder/client_routes.h"
 #include "streams/holder/deferral.h"
-#include "streams/holder/far_stamps.h"
+#include "vproc/kernel.h"
 #include "vproc/notice.h"
 #include "vproc/vproc.h"
 
@@ -14,8 +14,8 @@ class Calls {
  public:
   // `notify` is told of each loss that a process meets.
   using Notify = std::function<void(JobId, const Notice&)>;
-  Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
-        ClientRoutes& clients, Deferral& deferral, FarStamps& far_stamps, Notify notify);
+  Calls(Timers& timers, Kernel& kernel, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
+        ClientRoutes& clients, Deferral& deferral, Notify notify);
 
   // True once the call has its result.
   bool advance(const std::shared_ptr<Call>& call, Vproc& self);
@@ -27,7 +27,6 @@ class Calls {
   void ask_home(const std::shared_ptr<Call>& call, Vproc& self);
   void ask_files(const std::shared_ptr<Call>& call, Vproc& self);
   void call_files(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job);
-  void stamp_afar(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job);
   bool open_without_files(Call& call, const PathOperation& open, const Vproc& self);
   void on_opened(const std::shared_ptr<Call>& call, const Job& job, OrErrno<std::shared_ptr<File>> file);
   void retry_soon(Call& call);
@@ -36,12 +35,12 @@ class Calls {
   bool survives_loss(Call& call, Vproc& self);
   void conclude(Call& call, Vproc& self);
 
+  Kernel& kernel_;
   FileSystem& files_;
   Descriptions& descriptions_;
   Holdings& holdings_;
   ClientRoutes& clients_;
   Deferral& deferral_;
-  FarStamps& far_stamps_;
   Notify notify_;
   std::uint32_t long_writes_ = 0;
   Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.

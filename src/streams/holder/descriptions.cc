@@ -107,7 +107,7 @@ Stream Descriptions::client(Channel channel, ClientLayout::Kind kind, std::int64
                 .readable = is_two_way || is_input,
                 .writable = is_two_way || !is_input,
                 .terminal = kind == terminal,
-                .is_file = kind == file || kind == two_way_file,
+                .is_file = kind == file || kind == two_way_file || kind == result,
                 .job_began_ns = is_input && kind != terminal ? 0 : job_began_ns});
 }
 

@@ -15,6 +15,7 @@ struct Plain final : Description {
     std::uint32_t opening = 0;  // As in ClientRequest.
     bool is_withheld = false;
     bool is_out_of_reach = false;  // It is withheld since it stands for a file that a detached job lacks.
+    bool is_commands_own = false;  // What it stands for is no loop's list.
     std::int64_t job_began_ns =
         0;  // Unless 0, it is that job's alone, so that a node can tell if it holds it.
 
@@ -48,8 +49,9 @@ class Descriptions {
   Stream input_at_home(const Home& file);
   Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
-  Stream withheld_input(std::optional<Channel> behind) {
-    return plain({.channel = behind, .readable = true, .is_withheld = true});
+  Stream withheld_input(std::optional<Channel> behind, bool is_commands_own) {
+    return plain(
+        {.channel = behind, .readable = true, .is_withheld = true, .is_commands_own = is_commands_own});
   }
   Stream missing_input() { return plain({.readable = true, .is_withheld = true, .is_out_of_reach = true}); }
   Stream client(Channel channel, ClientLayout::Kind kind, std::int64_t job_began_ns = 0);

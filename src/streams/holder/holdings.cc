@@ -91,6 +91,15 @@ Holdings::~Holdings() {
   for (const auto& [end, holding] : holdings_) holding->owner = nullptr;
 }
 
+std::vector<NodeId> Holdings::homes_of_files(JobId job) const {
+  absl::btree_set<NodeId> nodes;
+  for (const auto& [end, holding] : holdings_) {
+    const Reference& file = holding->reference;
+    if (file.job == job && file.type == S_IFREG && file.failure == 0) nodes.insert(file.address.home.node);
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
 Holding* Holdings::find(const End& end) const {
   const auto found = holdings_.find(end);
   return found == holdings_.end() ? nullptr : found->second;
@@ -450,8 +459,6 @@ void Holdings::send_request(Token token) {
     request.heeds_mode = call->task.heeds_mode;
     request.clients_log = word_on_clients_log(*call);
     if (reference.is_file) request.family = family_of(call->caller);
-    if (reference.is_file && S_ISFIFO(reference.type) && is_outside_needs(call->caller))
-      request.family = outside_needs;
   } else if (!open.is_repeat) {
     return on_reply({token});
   }
@@ -475,6 +482,7 @@ void Holdings::on_reply(Reply reply) {
   Holding& holding = *open->holding;
   holding.last_answer = timers_.now();
   holding.credit = reply.answer.credit.value_or(Credit{}).bytes;
+  holding.is_credit_exact = reply.answer.credit.value_or(Credit{}).is_exact;
   if (!reply.answer.loan.empty()) loan_(open->job, open->holding, reply.answer);
   if (open->last != 0) {
     // Whoever can still read a lost stream is killed, so it is for nobody to say that its output is missing.

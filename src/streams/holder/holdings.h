@@ -74,6 +74,7 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   // For a pipe's write end.
   std::uint32_t window = 0;  // The credit that this node asks for. 0 until it writes often.
   std::uint32_t credit = 0;
+  bool is_credit_exact = false;
   bool is_recalled = false;
   std::size_t written_behind = 0;  // And not yet acknowledged.
   std::optional<Instant> last_answer;
@@ -97,7 +98,6 @@ class Holdings {
   void on_loan(OnLoan handler) { loan_ = std::move(handler); }
 
   std::function<std::uint32_t(Pid)> family_of = [](Pid) { return 0; };  // See Request::family.
-  std::function<bool(Pid)> is_outside_needs = [](Pid) { return false; };
   // A process that only holds a lock makes no call that could tell it of the loss.
   std::function<void(JobId)> on_damaged = [](JobId) {};
   // Keeps the job from ending until the result is called, since that may yet be due.
@@ -139,6 +139,7 @@ class Holdings {
 
   std::optional<JobId> exporter_of(const End& end) const;  // If the end has been in an image made here.
   absl::btree_set<JobId> exporters_of_read_ends() const;   // Of pipes.
+  std::vector<NodeId> homes_of_files(JobId job) const;     // Regular ones.
   bool holds(const End& end) const { return find(end) != nullptr; }
 
   std::size_t size() const { return holdings_.size(); }

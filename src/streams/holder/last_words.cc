@@ -5,6 +5,10 @@
 
 namespace vproc::streams {
 
+NodeId keeper_of_assurances(const Roster& roster) {
+  return roster.view().coordinators.empty() ? no_node : roster.view().coordinators.back();
+}
+
 LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backlogs)
     : roster_(roster), post_(post), backlogs_(backlogs) {
   roster.on_change([this](const ViewChange& change) { has_seen_death_ |= change.died.any(); });
@@ -13,7 +17,7 @@ LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backl
     give_to_gateways();
     given_in_ = roster_.view().number;
     if (std::exchange(has_seen_death_, false) && unacknowledged_ == 0)
-      tell_coordinators({given_in_}, Urgency::lazy);
+      post_.send(keeper_of_assurances(roster_), HasNoLastWords{given_in_}, Urgency::prompt, Bearing::none());
     for (const auto& [gateway, answer] : std::exchange(askers_, {})) post_.send(gateway, answer);
     report_if_kept();
   });
@@ -41,7 +45,7 @@ LastWordsName LastWords::name_of(const Key& key) const {
 }
 
 void LastWords::note_move(JobId job, Debt debt, Incarnation destination) {
-  if (!roster_.is_alive(destination)) tell_coordinators({}, Urgency::prompt);
+  if (!roster_.is_alive(destination)) take_back_assurance();
   const Key key(job, destination);
   const bool is_new = !moves_.contains(key);
   Moved& moved = moves_[key];
@@ -62,7 +66,8 @@ void LastWords::forget_when_safe(const Key& key) {
 
 void LastWords::confirm_when_safe(Incarnation gateway, ConfirmBacklog question, Debt debt) {
   if (backlogs_.standing(question.job, debt) == Backlogs::Standing::safe)
-    return post_.send(gateway, RoundConfirmed{question.job, question.round});
+    return post_.send(gateway, RoundConfirmed{question.job, question.round}, Urgency::prompt,
+                      Bearing::none());
   backlogs_.await(question.job, debt, [=, this] { confirm_when_safe(gateway, question, debt); });
 }
 
@@ -75,7 +80,8 @@ void LastWords::give_to_gateways() {
     RARE("streams: a process dies after it moved with output that its client lacks");
     if (moved.since == 0) moved.since = view;
     const KeepLastWords message{name_of(key), view, backlogs_.calls_on_client(key.first, moved.debt)};
-    for (const Member& member : roster_.view().members) post_.send(member.node, message);
+    for (const Member& member : roster_.view().members)
+      post_.send(member.node, message, Urgency::prompt, Bearing::none());
     unacknowledged_ += roster_.view().members.size();
   }
 }
@@ -84,8 +90,9 @@ void LastWords::report_if_kept() {
   if (unacknowledged_ == 0 && on_all_kept_) std::exchange(on_all_kept_, nullptr)();
 }
 
-void LastWords::tell_coordinators(HasNoLastWords message, Urgency urgency) {
-  for (const NodeId node : roster_.view().coordinators) post_.send(node, message, urgency, Bearing::none());
+void LastWords::take_back_assurance() {
+  for (const NodeId node : roster_.view().coordinators)
+    post_.send(node, HasNoLastWords{}, Urgency::prompt, Bearing::none());
 }
 
 NobodyHasLastWords LastWords::answer_for_members(ViewNumber loss) const {

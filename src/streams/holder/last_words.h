@@ -32,7 +32,7 @@ struct LastWordsKept {
   static constexpr std::string_view name = "LastWordsKept";
   ViewNumber view = 0;
 };
-// From a gateway that cannot wait for the view to settle. The answer follows the words.
+// From a gateway that cannot wait for a muster. The answer follows the words.
 struct GiveLastWords {
   static constexpr std::string_view name = "GiveLastWords";
   ViewNumber loss = 0;
@@ -41,11 +41,12 @@ struct LastWordsGiven {
   static constexpr std::string_view name = "LastWordsGiven";
   ViewNumber loss = 0;
 };
-// To each coordinator after a death, so that a gateway need not ask a member that has since fallen silent.
+// To one coordinator after a death, so that a gateway need not ask a member that has since fallen silent.
 struct HasNoLastWords {
   static constexpr std::string_view name = "HasNoLastWords";
   ViewNumber up_to = 0;  // For the deaths up to this view. 0 takes back what was said before.
 };
+NodeId keeper_of_assurances(const Roster& roster);  // That coordinator.
 struct AskIfNoLastWords {
   static constexpr std::string_view name = "AskIfNoLastWords";
   ViewNumber loss = 0;
@@ -97,7 +98,7 @@ class LastWords {
   void confirm_when_safe(Incarnation gateway, ConfirmBacklog question, Debt debt);
   void give_to_gateways();
   void report_if_kept();
-  void tell_coordinators(HasNoLastWords message, Urgency urgency);
+  void take_back_assurance();
   NobodyHasLastWords answer_for_members(ViewNumber loss) const;
 
   Roster& roster_;

@@ -45,10 +45,6 @@ struct Account {
     note_use(node, bytes);
     use.run = (std::exchange(use.family, family) == family ? use.run : 0) + bytes;
   }
-  void note_seek(const Seek& seek) {
-    if (seek.whence != SEEK_CUR || __builtin_add_overflow(use.stepped, seek.offset, &use.stepped))
-      ++use.jumps;
-  }
 
   // What a stretch of a backlog does to the stream.
   struct Effect {

@@ -63,9 +63,13 @@ std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32
       pipe_capacity(pipe) < chunk_size || debt_standing(pipe) == Backlogs::Standing::stalled)
     return Credit{};
   const std::size_t window = std::min(wanted, largest_window);
-  if (pipe.size() >= window) return Credit{};
+  const bool is_exact = pipe.in_kernel && pipe.in_kernel->has_reader_with_children;
+  const std::size_t free =
+      is_exact ? std::min(window, room_in_kernel(pipe, to)) : window - std::min(window, pipe.size());
+  if (free == 0) return Credit{.is_exact = is_exact};
   pipe.account.creditors.insert(to);
-  return Credit{static_cast<std::uint32_t>((window - pipe.size()) / pipe.account.creditors.size())};
+  return Credit{.bytes = static_cast<std::uint32_t>(free / pipe.account.creditors.size()),
+                .is_exact = is_exact};
 }
 
 // A pipe's only writer counts on room for PIPE_BUF bytes once a poll has shown some, and its reader may be
@@ -181,7 +185,6 @@ void Homes::deliver_to_file(const std::shared_ptr<Home>& home, Incarnation from,
     if (file == nullptr) return;
     if (!offset) return give_up(*file, lost_stream);
     file->account.enter(from, delivery);
-    file->account.note_seek({count, SEEK_CUR});
     file->open->is_fetching = false;
     give({});
     if (!file->account.loan) wake_all(*file, Direction::in);

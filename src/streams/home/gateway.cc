@@ -9,6 +9,7 @@ namespace vproc::streams {
 
 constexpr Duration client_patience = 250ms;
 constexpr Duration predecessor_patience = 3s;
+constexpr Duration early_word_life = 5min;  // For a successor that has gone before it was served.
 constexpr std::size_t most_repeatable = 1 << 14;
 constexpr std::size_t longest_answer = longest_read_at_client + chunk_size;
 
@@ -103,13 +104,16 @@ class Gateway::Client final : public Attachment {
   void succeed(Incarnation predecessor) override {
     if (!gateway_->roster_.is_alive(predecessor)) return;
     predecessor_ = predecessor;
+    if (const auto early = gateway_->early_words_.extract({job_, predecessor}))
+      return note_taken(*early.mapped());
     hold_.set(predecessor_patience);
     gateway_->post_.send(predecessor, AskTaken{job_});
   }
 
+  bool awaits_word_from(Incarnation node) const { return node == predecessor_; }
+
   // The client is given those calls without their output, and so takes their copies for repetitions.
-  void note_taken(Incarnation from, const Taken& taken) {
-    if (from != predecessor_) return;
+  void note_taken(const Taken& taken) {
     const std::vector<RequestName>& last_calls = taken.last_calls;
     repeatable_.assign(taken.writes.written.begin(), taken.writes.written.end());
     if (!repeatable_.empty())
@@ -203,7 +207,8 @@ class Gateway::Client final : public Attachment {
   void detach() {
     if (gateway_ == nullptr) return;
     recall_outputs();
-    for (const auto& [node, owed] : owed_) gateway_->post_.send(node, ClientNotHere{job_});
+    for (const auto& [node, owed] : owed_)
+      gateway_->post_.send(node, ClientNotHere{job_}, Urgency::prompt, Bearing::of(job_));
     for (const auto& [node, round] : successors_) gateway_->post_.send(node, RoundConfirmed{job_, round});
     if (successor_) {
       Taken taken{job_};
@@ -323,7 +328,7 @@ class Gateway::Client final : public Attachment {
     round_ = Round{++gateway_->last_round_, std::is_same_v<Question, ConfirmBacklog>, {}};
     for (const Member& member : gateway_->roster_.view().members) {
       round_->awaited.set(number_of(member.node));
-      gateway_->post_.send(member.node, Question{job_, round_->number});
+      gateway_->post_.send(member.node, Question{job_, round_->number}, Urgency::prompt, Bearing::none());
     }
   }
 
@@ -355,7 +360,7 @@ class Gateway::Client final : public Attachment {
     for (const auto& [node, owed] : owed_) {
       if (owed.replies == 0) continue;
       if (was_heard) return silence_.set(client_patience);
-      gateway_->post_.send(node, ClientSilent{job_, owed.last});
+      gateway_->post_.send(node, ClientSilent{job_, owed.last}, Urgency::prompt, Bearing::of(job_));
       on_silence();
     }
     for (Asked& asked : asked_) asked.may_be_repeated = true;
@@ -414,35 +419,28 @@ class Gateway::Client final : public Attachment {
 
 Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, ClientAppends& appends,
                  const StreamHooks& hooks)
-    : roster_(roster), timers_(timers), post_(post), appends_(appends), hooks_(hooks) {
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      musters_(barrier.musters()),
+      appends_(appends),
+      hooks_(hooks),
+      early_words_expiry_(timers, [this] { early_words_.clear(); }) {
   roster.on_change([this](const ViewChange&) {
     if (roster_.last_loss() != roster_.view().number) return;
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
     awaits_last_words_ = true;
     no_words_up_to_ = 0;
-    assurances_.clear();
+    assurance_.reset();
     for (const auto& [job, client] : clients_) client->on_loss();
-    if (!unheard_.empty()) note_words_given();
   });
   post.on<LastWordsGiven>([this](Incarnation from, LastWordsGiven message) {
-    const auto asked = unheard_.find(message.loss);
-    if (asked == unheard_.end()) return;
-    asked->second.erase(from);
-    if (asked->second.empty()) return note_words_given();
-    if (message.loss != roster_.last_loss()) return;
-    for (auto& [up_to, awaited] : assurances_) awaited.erase(from);
-    use_assurances();
+    if (!assurance_ || message.loss != roster_.last_loss()) return;
+    assurance_->awaited.erase(from);
+    use_assurance();
   });
-  post.on<NobodyHasLastWords>([this](Incarnation, const NobodyHasLastWords& message) {
-    const auto asked = unheard_.find(message.loss);
-    if (message.loss != roster_.last_loss() || asked == unheard_.end()) return;
-    absl::btree_set<Incarnation> awaited;
-    for (const Incarnation node : message.except) {
-      if (asked->second.contains(node)) awaited.insert(node);
-    }
-    assurances_.emplace_back(message.up_to, std::move(awaited));
-    use_assurances();
-  });
+  post.on<NobodyHasLastWords>(
+      [this](Incarnation, const NobodyHasLastWords& message) { take_assurance(message); });
   barrier.on_settled([this] { resume(); });
   post.on<KeepLastWords>([this](Incarnation from, KeepLastWords message) {
     const std::string request =
@@ -450,14 +448,14 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, C
     last_words_[message.words] = encode(FrameToClient{{}, request});
     if (const auto client = clients_.find(message.words.job); client != clients_.end())
       client->second->note_last_words();
-    post_.send(from, LastWordsKept{message.view});
+    post_.send(from, LastWordsKept{message.view}, Urgency::prompt, Bearing::none());
   });
   post.on<ForgetLastWords>(
       [this](Incarnation, ForgetLastWords message) { last_words_.erase(message.words); });
   post.on<ConfirmNoClient>([this](Incarnation from, ConfirmNoClient message) {
     Client* client = recipient(message.job);
     if (client == nullptr || from == roster_.self())
-      return post_.send(from, RoundConfirmed{message.job, message.round});
+      return post_.send(from, RoundConfirmed{message.job, message.round}, Urgency::prompt, Bearing::none());
     client->confirm_on_detach(from, message.round);
   });
   post.on<RoundConfirmed>([this](Incarnation from, RoundConfirmed message) {
@@ -466,7 +464,8 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, C
   });
   post.on<ToClient>([this](Incarnation from, ToClient message) {
     Client* client = recipient(message.job);
-    if (client == nullptr) return post_.send(from, ClientNotHere{message.job});
+    if (client == nullptr)
+      return post_.send(from, ClientNotHere{message.job}, Urgency::prompt, Bearing::of(message.job));
     client->forward(from, message);
   });
   post.on<AskTaken>([this](Incarnation from, AskTaken message) {
@@ -475,8 +474,12 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier, C
     if (!has_old_client) post_.send(from, Taken{message.job});
   });
   post.on<Taken>([this](Incarnation from, const Taken& message) {
-    if (const auto client = clients_.find(message.job); client != clients_.end())
-      client->second->note_taken(from, message);
+    const auto client = clients_.find(message.job);
+    if (client != clients_.end() && client->second->awaits_word_from(from))
+      return client->second->note_taken(message);
+    if (message.last_calls.empty() && message.writes.written.empty()) return;
+    early_words_[{message.job, from}] = std::make_unique<Taken>(message);
+    early_words_expiry_.set(early_word_life);
   });
   post.on<SendFrame>([this](Incarnation, SendFrame message) {
     if (const auto client = clients_.find(message.job); client != clients_.end())
@@ -512,40 +515,38 @@ const std::shared_ptr<const Gateway::Living>& Gateway::living() {
 
 void Gateway::resume() {
   awaits_last_words_ = false;
-  unheard_.clear();
-  assurances_.clear();
+  assurance_.reset();
   for (const auto& [job, client] : clients_) client->catch_up();
   send_frames();
 }
 
-// A view may not settle for as long as one node after another fails. But each member of a view soon either
-// answers or is dead, and a dead one has nothing more to give.
+// A view may not settle for as long as one node after another fails. But a member gives its words before it
+// answers a muster, and a dead one has nothing more to give.
 void Gateway::ask_for_last_words() {
   const ViewNumber loss = roster_.last_loss();
-  if (!awaits_last_words_ || loss <= has_words_up_to_ || unheard_.contains(loss)) return;
-  for (const Member& member : roster_.view().members) {
-    unheard_[loss].insert({member.node, member.since});
-    post_.send(member.node, GiveLastWords{loss});
-  }
-  for (const NodeId node : roster_.view().coordinators)
-    post_.send(node, AskIfNoLastWords{loss}, Urgency::prompt, Bearing::none());
+  if (!awaits_last_words_ || std::exchange(asked_up_to_, loss) == loss) return;
+  post_.send(keeper_of_assurances(roster_), AskIfNoLastWords{loss}, Urgency::prompt, Bearing::none());
+  musters_.await(loss, [this, loss] {
+    has_words_up_to_ = loss;
+    if (awaits_last_words_) send_frames();
+  });
 }
 
-void Gateway::note_words_given() {
-  for (auto& [loss, nodes] : unheard_) {
-    absl::erase_if(nodes, [this](Incarnation node) { return !roster_.is_alive(node); });
-    if (nodes.empty()) has_words_up_to_ = loss;
-  }
-  unheard_.erase(unheard_.begin(), unheard_.upper_bound(has_words_up_to_));
+// If many members have said nothing, to ask them would be a muster of this node's own.
+void Gateway::take_assurance(const NobodyHasLastWords& assurance) {
+  constexpr std::size_t most_asked = 32;
+  if (!awaits_last_words_ || assurance.loss != roster_.last_loss() || assurance.except.size() > most_asked)
+    return;
+  assurance_ = {assurance.up_to, {assurance.except.begin(), assurance.except.end()}};
+  for (const Incarnation node : assurance.except)
+    post_.send(node, GiveLastWords{assurance.loss}, Urgency::prompt, Bearing::none());
+  use_assurance();
+}
+
+void Gateway::use_assurance() {
+  if (!assurance_->awaited.empty()) return;
+  no_words_up_to_ = std::exchange(assurance_, std::nullopt)->up_to;
   send_frames();
-}
-
-void Gateway::use_assurances() {
-  const ViewNumber before = no_words_up_to_;
-  for (const auto& [up_to, awaited] : assurances_) {
-    if (awaited.empty()) no_words_up_to_ = std::max(no_words_up_to_, up_to);
-  }
-  if (no_words_up_to_ != before) send_frames();
 }
 
 void Gateway::send_frames() {

@@ -35,28 +35,34 @@ class Gateway {
   Client* recipient(JobId job) const;
   void resume();
   void ask_for_last_words();
-  void note_words_given();
-  void use_assurances();
+  void take_assurance(const NobodyHasLastWords& assurance);
+  void use_assurance();
   void send_frames();
 
   Roster& roster_;
   Timers& timers_;
   Post& post_;
+  Musters& musters_;
   ClientAppends& appends_;
   const StreamHooks& hooks_;
   std::shared_ptr<const Living> living_;
   absl::btree_map<JobId, Client*> clients_;
   // These still collect their jobs' requests. The nodes repeat to the successors what is left unanswered.
   absl::btree_map<JobId, Client*> retiring_;
+  // What an old client has taken, and its node. That node may hear of the new client from the store, and say
+  // this, before the new client is served here.
+  absl::btree_map<std::pair<JobId, Incarnation>, std::unique_ptr<Taken>> early_words_;
+  Timer early_words_expiry_;
   absl::btree_map<LastWordsName, std::string> last_words_;  // Each is a frame.
   Token last_round_ = 0;
   bool awaits_last_words_ = false;  // From a node's death until the view has settled.
-  // By the view of a death: the members that have yet to say that we have the last words that it calls for.
-  absl::btree_map<ViewNumber, absl::btree_set<Incarnation>> unheard_;
-  ViewNumber has_words_up_to_ = 0;
+  ViewNumber asked_up_to_ = 0, has_words_up_to_ = 0;
   ViewNumber no_words_up_to_ = 0;  // As a coordinator has said since the last death.
-  // What coordinators have said since then, each with the members that must first answer for themselves.
-  std::vector<std::pair<ViewNumber, absl::btree_set<Incarnation>>> assurances_;
+  struct Assurance {
+    ViewNumber up_to = 0;
+    absl::btree_set<Incarnation> awaited;  // These must first answer for themselves.
+  };
+  std::optional<Assurance> assurance_;
 };
 
 }  // namespace vproc::streams

@@ -183,6 +183,7 @@ void Handover::offer(const std::shared_ptr<Home>& home, const Member& to) {
   if (!home->open && !has_warned_readers(home, to)) return;
   home->moving_to = {to.node, to.since};
   if (!home->open) return send_offer(*home, {});
+  if (homes_.hooks != nullptr) homes_.hooks->file_leaving(home->open->job.id);
   const auto if_still_moving = [this, weak = std::weak_ptr(home), view = roster_.view().number] {
     return view == roster_.view().number ? weak.lock() : nullptr;
   };

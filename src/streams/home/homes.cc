@@ -450,8 +450,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
                           Answer answer, const Deputies::Measured& measured = {}) {
     const auto still_open = weak.lock();
     if (still_open == nullptr) return;
-    if (moves_bytes && family != outside_needs)
-      still_open->account.note_use(from, answer.count + answer.data.size(), family);
+    if (moves_bytes) still_open->account.note_use(from, answer.count + answer.data.size(), family);
     deputies_.await_record(still_open, {name, oldest, std::move(answer), give}, measured);
   };
   const auto done = [record]<class T>(OrErrno<T> result) { record(answer_for(std::move(result))); };
@@ -481,13 +480,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
           [&](Deliver& op) { deliver_to_file(home, from, op, record); },
           [&](Await& op) { file.check(op.direction, done); }, [&](CountInput&) { file.count_input(done); },
           [&](Seek& op) {
-            if (op.whence != whence_of_use) {
-              return file.seek(op.offset, op.whence, [=](const OrErrno<std::uint64_t>& offset) {
-                if (const auto still_open = weak.lock(); still_open != nullptr && offset)
-                  still_open->account.note_seek(op);
-                done(offset);
-              });
-            }
+            if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
             if (S_ISFIFO(file.type()) || S_ISSOCK(file.type()))
               return give({.data = encode(home->account.use)});
             // A read that is ahead of this seek must be in the counts, as it is in the offset.

@@ -168,6 +168,8 @@ class Homes {
   void deliver_to_pipe(Home& pipe, Incarnation from, const Request& request);
   void deliver_to_file(const std::shared_ptr<Home>& home, Incarnation from, const Deliver& delivery,
                        const std::function<void(Answer)>& give);
+  std::size_t room_in_kernel(Home& pipe, Incarnation to);
+  void measure_room(Home& pipe);
   std::optional<Credit> give_credit(Home& pipe, Incarnation to, std::uint32_t wanted);
   void recall_credit(Home& pipe);
   bool may_lend(const Home& home, Incarnation to, const Read& read) const;

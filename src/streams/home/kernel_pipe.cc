@@ -87,18 +87,44 @@ void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
     if (!pipe->bytes.empty()) out->write(std::string(pipe->bytes.view()), [](const OrErrno<std::size_t>&) {});
     buffered_ -= std::exchange(pipe->bytes, {}).size();
     pipe->in_kernel =
-        std::make_unique<KernelPipe>(KernelPipe{job, {std::move(in), std::move(out)}, false, false});
+        std::make_unique<KernelPipe>(KernelPipe{job, {std::move(in), std::move(out)}, false, false, false});
     for (const Direction side : both_sides) {
       if (pipe->account.is_nonblocking[side] == true) exchange_mode(pipe, {side, true}, [] {});
     }
     after_release(*pipe);
   }
   KernelPipe& rest = *pipe->in_kernel;
-  rest.has_real_reader |=
-      end.side == Direction::in && pipe->bytes.empty() && rest.fetching == Fetching::nothing;
+  // Credit that is out was given with no regard to the kernel's room.
+  rest.has_real_reader |= end.side == Direction::in && pipe->bytes.empty() &&
+                          rest.fetching == Fetching::nothing && rest.inflow.empty() &&
+                          pipe->account.creditors.empty();
+  rest.has_reader_with_children |= end.side == Direction::in && rest.has_real_reader;  // Until the next look.
   rest.has_real_writer |=
       end.side == Direction::out && rest.inflow.empty() && pipe->account.creditors.empty();
   if (rest.has_real_writer) exposure_.note_real_writers(*pipe);
+}
+
+// No more than the kernel's pipe is sure to take, and only if no other node could use that room. The pipe is
+// not enlarged for it, since a read of 64 KiB could then end inside a write.
+std::size_t Homes::room_in_kernel(Home& pipe, Incarnation to) {
+  const KernelPipe& rest = *pipe.in_kernel;
+  look_for_real_users(pipe);
+  if (pipe.holders.out.size() != 1 || !pipe.holders.out.contains(to)) return 0;
+  measure_room(pipe);
+  return rest.sure_to - std::min(rest.sure_to, rest.written + rest.inflow.size());
+}
+
+void Homes::measure_room(Home& pipe) {
+  KernelPipe& rest = *pipe.in_kernel;
+  if (rest.ends.out == nullptr || rest.fetching == Fetching::everything || rest.is_measuring) return;
+  rest.is_measuring = true;
+  const auto measured = [weak = std::weak_ptr(find(pipe.id)),
+                         written = rest.written](const OrErrno<std::string>& room) {
+    const auto home = weak.lock();
+    if (home == nullptr || !home->in_kernel || !std::exchange(home->in_kernel->is_measuring, false)) return;
+    home->in_kernel->sure_to = written + decode<std::uint32_t>(room.value_or("")).value_or(0);
+  };
+  rest.ends.out->call({FileCall::Kind::pipe_room}, measured);
 }
 
 // Programs close their ends unseen, and one that has none can get none but from us.
@@ -107,10 +133,11 @@ void Homes::look_for_real_users(Home& pipe) {
   if (hooks == nullptr || !hooks->find_pipe_users || timers_.now() < rest.next_look) return;
   rest.next_look = timers_.now() + look_interval;
   rest.look = std::make_shared<bool>();
-  const auto found = [&rest, look = std::weak_ptr(rest.look)](bool has_reader, bool has_writer) {
+  const auto found = [&rest, look = std::weak_ptr(rest.look)](StreamHooks::PipeUsers users) {
     if (look.expired()) return;
-    rest.has_real_reader &= has_reader;
-    rest.has_real_writer &= has_writer;
+    rest.has_real_reader &= users.has_reader;
+    rest.has_real_writer &= users.has_writer;
+    rest.has_reader_with_children = rest.has_real_reader && users.has_reader_with_children;
   };
   hooks->find_pipe_users(rest.job, std::max(rest.descriptor(Direction::in), rest.descriptor(Direction::out)),
                          found);
@@ -164,6 +191,7 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
             if (counts) answer.count += home->bytes.size() + inflow.size();
             if (side == Direction::in && answer.is_wait() && !inflow.empty()) answer = Answer::held_up();
             const bool has_written = std::holds_alternative<Write>(asked->operation) && answer.count != 0;
+            if (has_written) home->in_kernel->written += answer.count;
             const Debt debt = answer.is_wait() || has_written ? 0 : debt_of_programs(home->in_kernel->job);
             give_after(debt, home, {{from, asked->token}, side, std::move(answer), give, counts});
           });
@@ -232,6 +260,7 @@ void Homes::pour(Home& pipe) {
     kernel.is_broken |= !count && !is_full;
     const std::size_t gone =
         kernel.is_broken ? kernel.inflow.size() : std::min(count.value_or(0), kernel.inflow.size());
+    kernel.written += gone;
     drop_inflow(*home, gone);
     // A real reader may have taken the bytes for which others were held up.
     if (kernel.inflow.empty() && kernel.has_real_reader) wake_all(*home, Direction::in);

@@ -25,10 +25,15 @@ struct KernelPipe {
   bool has_real_reader = true;
   // Until there may be one, nothing can overtake the inflow, so the home can give credit.
   bool has_real_writer = true;
+  // A real reader that may wait for a writer, and then take the pipe to hold all that this one has left.
+  bool has_reader_with_children = true;
   Instant next_look{};         // At whether there still are any.
   std::shared_ptr<bool> look;  // The one under way. It is dropped if it may be out of date.
   ByteQueue inflow;            // What was written behind, and the kernel has had no room for.
   std::size_t owed = 0;        // Of those bytes: see StreamHooks::owe_pipe.
+  std::uint64_t written = 0;   // By us, into the kernel.
+  std::uint64_t sure_to = 0;   // The kernel has room until `written` is this.
+  bool is_measuring = false;   // That.
   bool is_pouring = false;
   bool is_broken = false;  // The kernel has said that there is no reader.
 

@@ -37,6 +37,7 @@ class Logs {
   bool are_machines_apart() const { return hooks_.are_machines_apart(); }
   void seek_for_program(const Key& key, JobId job, Found done);  // As Streams::seek_keeper.
   bool may_be_clients(const Job& job, const Key& key) const;     // See holder/clients_logs.h.
+  std::shared_ptr<LogUse> use_of(const Key& kept) const { return kept_.at(kept).use; }
   std::size_t size() const {
     return kept_.size() + seekers_.size() + table_.size() + watches_.size() + watchers_.size();
   }

@@ -125,7 +125,6 @@ void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) 
   }
   open.record.begun.clear();
   open.record.is_reserves = false;
-  home->account.note_seek({0, SEEK_SET});  // The offset on record may be newer than the counts.
   reopen_after_death(files_, open.job, open.record, std::move(writes),
                      lifetime_.guard([this, weak = std::weak_ptr(home)](OrErrno<Inheritance> inherited) {
                        const auto still_open = weak.lock();

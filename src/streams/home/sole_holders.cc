@@ -72,10 +72,6 @@ bool SoleHolders::fetch(Holding& file, bool is_for_frame) {
   return !has_come && timers_.now() < until.value_or(Instant());
 }
 
-void SoleHolders::summon(const Holding& file) {
-  post_.send(file.reference.address.home, Want{file.reference.end.stream, Reason::call});
-}
-
 void SoleHolders::on(Incarnation from, const Want& want) {
   const Wish wish{want.file, from, want.reason};
   if (want.reason != Reason::start) return look_for_watchers(wish);
@@ -129,9 +125,7 @@ std::shared_ptr<Home> SoleHolders::home_if_ready(const Wish& wish) const {
   if (home == nullptr || wish.asker == roster_.self() || !home->has_regular_file() || !home->is_serving())
     return nullptr;
   const OpenFile& open = *home->open;
-  if (open.is_locked || open.seeks_keeper) return nullptr;
-  if (wish.reason == Reason::call) return home;
-  if (open.is_for_lock || open.may_be_clients()) return nullptr;
+  if (open.is_locked || open.seeks_keeper || open.is_for_lock || open.may_be_clients()) return nullptr;
   const auto is_others = [&](JobId job) { return job != open.job.id; };
   if (open.log != nullptr &&
       (open.log.use_count() > 2 || std::ranges::any_of(open.log->borrowers, is_others)))
@@ -156,32 +150,23 @@ void SoleHolders::look_for_programs(const Wish& wish) {
   if (home == nullptr) return decline(wish);
   const OpenFile& open = *home->open;
   if (!open.record.is_lent && (open.log == nullptr || open.log->borrowers.empty())) return hand_over(wish);
-  const auto& find =
-      wish.reason == Reason::call ? homes_.hooks->find_users_of_opening : homes_.hooks->find_pipe_users;
-  find(open.job.id, open.file->kernel_descriptor(),
-       lifetime_.guard([this, wish](bool has_reader, bool has_writer) {
-         if (has_reader || has_writer) return decline(wish);
-         hand_over(wish);
-       }));
+  homes_.hooks->find_pipe_users(open.job.id, open.file->kernel_descriptor(),
+                                lifetime_.guard([this, wish](StreamHooks::PipeUsers users) {
+                                  if (users.has_reader || users.has_writer) return decline(wish);
+                                  hand_over(wish);
+                                }));
 }
 
-// A log then has no user here, so the new home becomes its keeper. One that is summoned may have, and
-// leaves its keeper as it does for a lock.
+// A log then has no user here, so the new home becomes its keeper.
 void SoleHolders::hand_over(const Wish& wish) {
   const auto home = home_if_ready(wish);
   if (home == nullptr) return decline(wish);
   OpenFile& open = *home->open;
-  const bool was_for_lock = open.is_for_lock;
-  if (open.log != nullptr && wish.reason == Reason::call) {
-    open.is_for_lock = true;
-  } else if (open.log != nullptr) {
-    open.log->borrowers.clear();
-  }
-  const std::function<void()> if_refused = lifetime_.guard([this, wish, was_for_lock] {
+  if (open.log != nullptr) open.log->borrowers.clear();
+  const std::function<void()> if_refused = lifetime_.guard([this, wish] {
     const auto kept = homes_.find(wish.file);
     if (kept == nullptr) return;
     kept->open->immovable = 0;  // A drain may yet find a node that can open it.
-    kept->open->is_for_lock = was_for_lock;
     decline(wish);
   });
   if (!handover_.send_file(home, wish.asker.node, if_refused)) if_refused();

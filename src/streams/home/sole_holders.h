@@ -18,13 +18,10 @@ class SoleHolders {
   // For a program that is about to start. True while the file may yet come, and then call it again. One that
   // is no frame gets only a log: it has taken along any other file that it alone had open.
   bool fetch(Holding& file, bool is_for_frame);
-  // For a program that needs the kernel's descriptor, and may not go to it. Other nodes may hold the file
-  // too.
-  void summon(const Holding& file);
   std::size_t size() const { return awaited_.size(); }
 
  private:
-  enum class Reason : std::uint8_t { writes, start, call };
+  enum class Reason : std::uint8_t { writes, start };
   struct Want;
   struct Kept;
   struct Wish {

@@ -75,14 +75,15 @@ void Calls::start(Resident& caller, const Call& call) {
 
 Finisher Calls::finisher(Resident& caller) {
   caller.ensure_extras().result.reset();
-  return finisher_for(caller.pv.pid, ++caller.pv.calls);
+  return finisher_for(caller.pv, ++caller.pv.calls);
 }
 
-Finisher Calls::finisher_for(Pid caller, std::uint64_t call) {
-  return [this, caller, call](const Vproc::CallResult& result) {
+Finisher Calls::finisher_for(const Pvproc& pv, std::uint64_t call) {
+  return [this, caller = pv.pid, job = pv.job, call](const Vproc::CallResult& result) {
     const request::CallReturns returned{call, result};
     if (Resident* process = residents_.find(caller)) return on_return(*process, returned);
-    courier_.send(caller, returned, [](const request::Answer&, NodeId) {});
+    courier_.send(
+        caller, returned, [](const request::Answer&, NodeId) {}, no_node, Bearing::of(job));
   };
 }
 
@@ -170,13 +171,14 @@ void Calls::run(Resident& caller) {
   caller.extras->call->runs_at = roster_.self();
   const Call call = *caller.extras->call;  // A result that comes at once clears the original.
   const Pvproc& pv = caller.pv;
-  const Finisher done = finisher_for(pv.pid, pv.calls);
+  const Finisher done = finisher_for(pv, pv.calls);
   const RequestId id{std::uint64_t{pv.pid.number} << 32 | pv.pid.birth, pv.calls};
   std::visit(
       Overloaded{
           [&](const Call::Signal& kill) {
             Kill request = kill.request;
             request.info = as_sent(caller, request.target, request.info);
+            request.senders_job = pv.job;
             kills_.kill(id, request, [done](Result<> result) {
               done({result ? std::nullopt : std::optional(result.error())});
             });
@@ -187,13 +189,16 @@ void Calls::run(Resident& caller) {
                           [done](const request::Answer& answer, NodeId) { done({answer.error}); });
           },
           [&](const Call::Migrate& move) {
-            migrate(move.process, {caller.job().uid, move.to}, [done](const MoveResult& result) {
-              if (result) {
-                done({});
-              } else {
-                done({result.error().error, result.error().reason});
-              }
-            });
+            migrate(
+                move.process, {caller.job().uid, move.to},
+                [done](const MoveResult& result) {
+                  if (result) {
+                    done({});
+                  } else {
+                    done({result.error().error, result.error().reason});
+                  }
+                },
+                Bearing::of(pv.job));
           },
           [&](const Call::Inspect& query) {
             inspect(query.process, [done](const Result<ProcessRow>& row) {
@@ -238,7 +243,10 @@ void Calls::signal_each(const Resident& caller, RequestId id, const Call::Signal
   const auto result = std::make_shared<Vproc::CallResult>();
   const auto one_less = after_all(kill.pids.size() + 1, [result, done] { done(*result); });
   for (const Pid pid : kill.pids) {
-    kills_.kill(id, {Scope::of(pid), as_sent(caller, Scope::of(pid), kill.info)},
+    kills_.kill(id,
+                {.target = Scope::of(pid),
+                 .info = as_sent(caller, Scope::of(pid), kill.info),
+                 .senders_job = caller.pv.job},
                 [result, one_less, pid](Result<> sent) {
                   if (!sent) result->failures[pid.number] = sent.error();
                   one_less();
@@ -247,21 +255,26 @@ void Calls::signal_each(const Resident& caller, RequestId id, const Call::Signal
   one_less();
 }
 
-void Calls::migrate(Pid process, const request::Move& move, std::function<void(MoveResult)> done) {
-  courier_.send(process, move, [done = std::move(done)](const request::Answer& answer, NodeId) {
-    done(answer.with_reason());
-  });
+void Calls::migrate(Pid process, const request::Move& move, std::function<void(MoveResult)> done,
+                    Bearing bearing) {
+  courier_.send(
+      process, move,
+      [done = std::move(done)](const request::Answer& answer, NodeId) { done(answer.with_reason()); },
+      no_node, bearing);
 }
 
 void Calls::inspect(Pid process, std::function<void(Result<ProcessRow>)> done) {
-  courier_.send(process, request::Inspect{}, [done = std::move(done)](const request::Answer& answer, NodeId) {
-    const auto* row = std::get_if<ProcessRow>(&answer.detail);
-    if (row != nullptr) {
-      done(*row);
-    } else {
-      done(fail(answer.error.value_or(Error::unavailable)));
-    }
-  });
+  courier_.send(
+      process, request::Inspect{},
+      [done = std::move(done)](const request::Answer& answer, NodeId) {
+        const auto* row = std::get_if<ProcessRow>(&answer.detail);
+        if (row != nullptr) {
+          done(*row);
+        } else {
+          done(fail(answer.error.value_or(Error::unavailable)));
+        }
+      },
+      no_node, Bearing::of_sender());
 }
 
 void Calls::on_view(const ViewChange& change) {

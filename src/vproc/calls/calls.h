@@ -34,13 +34,14 @@ class Calls {
   void on_child_ended(Resident& parent, Pid child);
   void restart_if_lost(Resident& caller);
 
-  void migrate(Pid process, const request::Move& move, std::function<void(MoveResult)> done);
+  void migrate(Pid process, const request::Move& move, std::function<void(MoveResult)> done,
+               Bearing bearing = Bearing::of_sender());
   void inspect(Pid process, std::function<void(Result<ProcessRow>)> done);
 
   void on_view(const ViewChange& change);
 
  private:
-  Finisher finisher_for(Pid caller, std::uint64_t call);
+  Finisher finisher_for(const Pvproc& pv, std::uint64_t call);
   void resolve_and_run(Resident& caller);
   void resolve_now(Resident& caller);
   void run(Resident& caller);

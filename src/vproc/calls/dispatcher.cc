@@ -113,12 +113,16 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    Children::on_withdrawal(target, withdrawal);
                    answer({});
                  },
+                 [&](const request::Collected& news) {
+                   target.pv.is_change_collected |= news.changes == target.pv.changes;
+                   answer({});
+                 },
                  [&](const request::NewSubreaper& news) { add_subreaper(target, news, back); },
                  [&](const request::Move& move) { moves_.begin(target, move, back); },
                  [&](const request::Requeue& requeue) {
                    if (!may_control(requeue.caller, target.job().uid)) return answer({Error::not_permitted});
                    if (hooks_.room == nullptr) return answer({Error::refused});
-                   hooks_.room->requeue(target, courier_.answerer(back));
+                   hooks_.room->requeue(target, requeue.order, courier_.answerer(back));
                  },
                  [&](const request::SetGroup& change) { groups_.on_request(target, change, back); },
                  [&](const Bequest& bequest) {

@@ -127,9 +127,9 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);
   if (caller.is_tenant() && hooks_.room != nullptr) {
     const Tenancy& tenancy = *caller.extras->tenancy;
-    child.ensure_extras().tenancy = Tenancy{tenancy.hold,     tenancy.loans,        tenancy.asker,
-                                            tenancy.tags,     tenancy.leases,       tenancy.session,
-                                            tenancy.is_stray, tenancy.is_abandoned, tenancy.unlike_machines};
+    child.ensure_extras().tenancy = Tenancy{
+        tenancy.hold,   tenancy.counted, tenancy.loans,    tenancy.asker,        tenancy.tags,
+        tenancy.leases, tenancy.session, tenancy.is_stray, tenancy.is_abandoned, tenancy.unlike_machines};
     hooks_.room->on_entered(child);
   } else if (options.place) {
     newborns_.add(child, caller, options);

@@ -43,34 +43,39 @@ void JobEnds::await(JobId job, bool leader_gone, std::function<void()> done) {
 }
 
 void JobEnds::send_watch(JobId job, bool leader_gone) {
-  post_.send(tracker_.tracker_of(job.origin()), Watch{job, leader_gone, roster_.view().number});
+  post_.send(tracker_.tracker_of(job.origin()), Watch{job, leader_gone, roster_.view().number},
+             Urgency::prompt, Bearing::none());
 }
 
 void JobEnds::on(Incarnation from, const Watch& request) {
   const Claim claim{leader_of(request.job), Role::job};
   if (tracker_.resolve(claim.id, claim.role) != claim.id) return post_.send(from, Ended{request.job});
-  auto& watchers = watched_[request.job];
-  watchers.all.push_back(from);
-  if (!request.leader_gone || watchers.leader_gone) return;
-  watchers.leader_gone = true;
-  for (const NodeId node : tracker_.holders(claim.id, claim.role))
-    post_.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
+  watched_[request.job].push_back(from);
+  if (!request.leader_gone) return;
+  if (closing_.try_emplace(request.job, tracker_.tracked_since(request.job.origin())).second) {
+    for (const NodeId node : tracker_.holders(claim.id, claim.role))
+      post_.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
+  }
   tracker_.when_mustered(request.view, claim, request.view, [] {});  // Its ghosts go while the living leave.
 }
 
 void JobEnds::on_joined(JobId job, NodeId node) {
-  const auto watchers = watched_.find(job);
-  if (watchers != watched_.end() && watchers->second.leader_gone) post_.send(node, Closing{job});
+  if (closing_.contains(job)) post_.send(node, Closing{job}, Urgency::prompt, Bearing::none());
 }
 
 void JobEnds::on_emptied(JobId job) {
+  closing_.erase(job);
   const auto watchers = watched_.extract(job);
   if (!watchers) return;
-  for (const Incarnation watcher : watchers.mapped().all) post_.send(watcher, Ended{job});
+  for (const Incarnation watcher : watchers.mapped()) post_.send(watcher, Ended{job});
 }
 
 void JobEnds::on_view() {
   watched_.clear();
+  absl::erase_if(closing_, [this](const auto& entry) {
+    const NodeId origin = entry.first.origin();
+    return tracker_.tracker_of(origin) != roster_.here() || tracker_.tracked_since(origin) != entry.second;
+  });
   for (const auto& [job, waiters] : awaited_) send_watch(job, waiters.leader_gone);
 }
 

@@ -14,12 +14,6 @@
 
 namespace vproc {
 
-template <class Waiter>
-struct JobWaiters {
-  bool leader_gone = false;
-  std::vector<Waiter> all;
-};
-
 class JobEnds {
  public:
   JobEnds(const Roster& roster, Post& post, Tracker& tracker, Presences& presences);
@@ -29,7 +23,7 @@ class JobEnds {
   // At the tracker.
   void on_joined(JobId job, NodeId node);
   void on_emptied(JobId job);
-  std::size_t size() const { return awaited_.size() + watched_.size(); }
+  std::size_t size() const { return awaited_.size() + watched_.size() + closing_.size(); }
 
   void on_view();
 
@@ -37,6 +31,11 @@ class JobEnds {
   struct Watch;
   struct Closing;
   struct Ended;
+  struct Waiters {
+    bool leader_gone = false;
+    std::vector<std::function<void()>> all;
+  };
+
   void send_watch(JobId job, bool leader_gone);
   void on(Incarnation from, const Watch& request);
 
@@ -44,8 +43,11 @@ class JobEnds {
   Post& post_;
   Tracker& tracker_;
   Presences& presences_;
-  absl::btree_map<JobId, JobWaiters<std::function<void()>>> awaited_;
-  absl::btree_map<JobId, JobWaiters<Incarnation>> watched_;  // At the tracker, for this view.
+  absl::btree_map<JobId, Waiters> awaited_;
+  absl::btree_map<JobId, std::vector<Incarnation>> watched_;  // At the tracker, for this view.
+  // Their nodes know that the leader has gone. It lasts for the tracker's tenure, since a shot may outlive
+  // its leader by thousands of views.
+  absl::btree_map<JobId, ViewNumber> closing_;
 };
 
 }  // namespace vproc

@@ -34,7 +34,7 @@ Kills::Kills(Timers& timers, Users& users, const Presences& presences, const Res
       senders_timer_(timers, [this] { answer_senders(); }) {}
 
 void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
-  const auto& [target, info, interrupt, begun_in] = request;
+  const auto& [target, info, interrupt, begun_in, senders_job] = request;
   if (info.signal > max_signal || target.kind >= Scope::Kind::cluster) return done(fail(Error::invalid));
   if (target == Scope::of(init_pid)) {  // As on Linux, init has no default actions.
     return done(may_signal(info, UserIds::of(root_uid), Sid{}) ? Result<>() : fail(Error::not_permitted));
@@ -50,19 +50,21 @@ void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)
   // attempt at this call ended.
   if (target.kind != Scope::Kind::process) return lanes_.add(id, request, std::move(done));
   if (target.id.birth == never_born) return done(fail(Error::no_such_process));
-  send(target.id, {id, info, interrupt}, std::move(done));
+  send(target.id, {id, info, interrupt, senders_job}, std::move(done));
 }
 
 // A repeat is dropped, and is answered when the first would have been.
 void Kills::send(Pid target, const request::Signal& signal, std::function<void(Result<>)> done) {
-  courier_.send(target, signal,
-                [this, target, signal, done = std::move(done)](const request::Answer& answer, NodeId) {
-                  if (std::holds_alternative<request::LeftWithSignal>(answer.detail))
-                    return send(target, signal, [done](Result<> again) {
-                      done(!again && again.error() == Error::queue_full ? again : Result<>());
-                    });
-                  done(answer.error ? fail(*answer.error) : Result<>());
-                });
+  courier_.send(
+      target, signal,
+      [this, target, signal, done = std::move(done)](const request::Answer& answer, NodeId) {
+        if (std::holds_alternative<request::LeftWithSignal>(answer.detail))
+          return send(target, signal, [done](Result<> again) {
+            done(!again && again.error() == Error::queue_full ? again : Result<>());
+          });
+        done(answer.error ? fail(*answer.error) : Result<>());
+      },
+      no_node, signal.senders_job == JobId{} ? Bearing::of_sender() : Bearing::of(signal.senders_job));
 }
 
 void Kills::answer_once_passed_on(Pid target, const request::Signal& signal, ReturnAddress back) {
@@ -111,6 +113,7 @@ std::optional<Error> Kills::receive(Resident& target, const request::Signal& sig
     overdraft_timer_.set_within(overdraft_period);
     if (++overdrafts_[target.job().uid] > most_overdrafts) return Error::unavailable;
   }
+  active_waves_.on_signal(signal.senders_job, target);
   signals_.deliver(target, signal.info, signal.interrupt);
   target.ensure_extras().marks.add(signal.id);
   target.extras->marks.charge_to(target.memory());

@@ -42,10 +42,13 @@ RollCalls::Answer RollCalls::answer(const Ask& ask) const {
   std::erase(given.others, roster_.here());
   const Presence* job = presences_.find(Scope::of(ask.job));
   if (job == nullptr || job->residents.empty()) return given;
-  // A process that has no children is the likeliest to be what the others are waiting for.
-  const Resident& one = **std::ranges::min_element(job->residents, {}, &Resident::has_children);
+  // A living process that has no children is the likeliest to be what the others are waiting for.
+  const Resident& one = **std::ranges::min_element(job->residents, {}, [](const Resident* process) {
+    return std::pair(process->state.has_died(), process->has_children());
+  });
   given.roll.processes = job->residents.size();
   given.roll.example = {.pid = one.pv.pid, .node = roster_.here(), .command = one.pproc->command()};
+  if (one.state.has_died()) given.roll.example.state = RunState::zombie;
   given.roll.example_has_children = one.has_children();
   return given;
 }
@@ -61,7 +64,10 @@ void RollCalls::on(NodeId from, const Answer& answer) {
     post_.send(node, Ask{answer.token, open.job, false}, Urgency::prompt, Bearing::none());
   }
   Roll& roll = open.roll;
-  if (answer.roll.processes != 0 && (roll.processes == 0 || roll.example_has_children)) {
+  const auto rank = [](const Roll& of) {
+    return std::tuple(of.processes == 0, of.example.state == RunState::zombie, of.example_has_children);
+  };
+  if (rank(answer.roll) < rank(roll)) {
     roll.example = answer.roll.example;
     roll.example_has_children = answer.roll.example_has_children;
   }

@@ -91,10 +91,11 @@ class SystemCalls::Caller final : public Resident {
 
   void raise(const SignalInfo& info) override { parts_.signals_.raise(*this, info); }
 
-  void kill(Scope target, int signal, std::optional<std::uint64_t> value) override {
+  void kill(Scope target, int signal, std::optional<std::uint64_t> value, SignalForm form) override {
     if (signal != 0 && !is_signal(signal)) return parts_.calls_.finish(*this, {Error::invalid});
     SignalInfo info = signal_to_send(signal);
     info.value = value;
+    info.form = form;
     // A real program can name its job only as kill(-1).
     info.spares_sender = target.kind == Scope::Kind::job && pproc->kind() == HostKind::native;
     parts_.calls_.start(
@@ -147,8 +148,10 @@ class SystemCalls::Caller final : public Resident {
 
   void seek(const Sought& sought) override {
     const Finisher done = parts_.calls_.finisher(*this);
-    if (parts_.hooks_.ties == nullptr) return done({});
-    parts_.hooks_.ties->seek(*this, sought, [done](std::optional<Error> error) { done({error}); });
+    const auto found = [done](std::optional<Error> error) { done({error}); };
+    if (parts_.hooks_.ties != nullptr) return parts_.hooks_.ties->seek(*this, sought, found);
+    if (sought.stream == 0 || !parts_.hooks_.seek_stream_lock) return done({});
+    parts_.hooks_.seek_stream_lock(*this, sought, found);
   }
 
  private:

@@ -22,7 +22,7 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
                    const KernelHooks& hooks, const Hosts& hosts, Claims& claims, Users& users,
                    const Presences& presences, Scheduler& scheduler, Residents& residents, const Debts& debts,
                    Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
-                   LargeImages& large_images, FullNodes& full_nodes, const Launches& launches,
+                   LargeImages& large_images, FullNodes& full_nodes, Launches& launches,
                    JobNotices& job_notices)
     : roster_(roster),
       timers_(timers),
@@ -46,7 +46,8 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
       job_notices_(job_notices),
       timer_(timers, [this] { prepare_all(); }) {
   post.on<move::Propose>([this](Incarnation from, const move::Propose& proposal) {
-    post_.send(from, move::Reply{proposal.pid, proposal.attempt, refusal()});
+    post_.send(from, move::Reply{proposal.pid, proposal.attempt, refusal(proposal.is_to_thing)},
+               Urgency::prompt, Bearing::none());
   });
   post.on<move::Image>([this](Incarnation from, const move::Image& image) { on(from, image); });
   post.on<move::Abort>([this](Incarnation from, const move::Abort& abort) {
@@ -55,9 +56,10 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
   post.on<move::Commit>([this](Incarnation from, move::Commit&& commit) { on(from, std::move(commit)); });
 }
 
-std::optional<std::string> Arrivals::refusal() const {
+std::optional<std::string> Arrivals::refusal(bool is_to_thing) const {
   const NodeId here = roster_.here();
-  if (roster_.is_draining(here)) return fmt::format("node {} is draining", number_of(here));
+  if (roster_.is_draining(here) && (!is_to_thing || hooks_.is_sealed()))
+    return fmt::format("node {} is draining", number_of(here));
   if (residents_.size() >= options_.max_residents) return fmt::format("node {} is full", number_of(here));
   return std::nullopt;
 }
@@ -76,7 +78,7 @@ void Arrivals::on(Incarnation from, const move::Image& message) {
   const std::string sent_ahead = large_images_.take(from, message.sent_ahead);
   Reader image(message.sent_ahead != 0 ? sent_ahead : message.image);
   if (message.follows_outline) return complete(from, message, image);
-  move::Reply refused{message.pv.pid, message.attempt, refusal()};
+  move::Reply refused{message.pv.pid, message.attempt, refusal(message.is_to_thing)};
   if (const auto error = users_.refusal(users_.of(message.job.uid), residents_.size())) {
     refused.refusal = fmt::format("on node {}, {}", number_of(roster_.here()), describe(*error));
     return post_.send(from, refused);
@@ -103,7 +105,7 @@ void Arrivals::complete(Incarnation from, const move::Image& message, Reader& re
   const Scheduler::Stopwatch stopwatch(scheduler_, message.job);
   Resident& copy = *arriving->second.copy;
   copy.pv = message.pv;
-  std::optional<std::string> refused = refusal();
+  std::optional<std::string> refused = refusal(message.is_to_thing);
   const auto read = [&] {
     if (!copy.pproc->complete(rest, from.node)) refused = "the destination cannot read its image";
   };
@@ -129,7 +131,7 @@ void Arrivals::prepare_all() {
     if (state.state == Pproc::Freeze::State::not_yet) return false;
     const auto refused =
         state.state == Pproc::Freeze::State::frozen ? std::nullopt : std::optional(state.reason);
-    post_.send(key.first, move::Reply{copy.pv.pid, key.second, refused});
+    post_.send(key.first, move::Reply{copy.pv.pid, key.second, refused}, Urgency::prompt, Bearing::none());
     if (refused) arriving_.erase(arriving);
     return true;
   });
@@ -188,6 +190,7 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
       exits_.begin(process, Status::killed(SIGKILL));
     unpack(process, parcel, commit);
     origins |= origins_to_confirm(process, from.node);
+    if (placement) launches_.expect_children_of(process);
     if (process.is_orphan()) unconfirmed.push_back(hooks_.await_orphans_known);
     if (!placement || process.pv.changes != 0) parents_.report(process);
     if (!placement) {
@@ -211,16 +214,17 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
   for (const auto& [id, job] : commit.jobs) {
     if (auto then = hooks_.landing(from, id)) once_landed.push_back(std::move(then));
   }
-  land_when_confirmed(from, commit.token, std::move(pids), origins, unconfirmed, std::move(once_landed));
+  land_when_confirmed(from, commit, std::move(pids), origins, unconfirmed, std::move(once_landed));
 }
 
 // The source lets go of its claims and descriptors when it hears this, and the processes may move on.
-void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, std::vector<Pid> pids,
+void Arrivals::land_when_confirmed(Incarnation source, const move::Commit& commit, std::vector<Pid> pids,
                                    const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others,
                                    std::vector<std::function<void()>> once_landed) {
   std::vector<std::pair<NodeId, Claims::Sequence>> claimed;
   for (const NodeId origin : nodes_in(origins)) claimed.emplace_back(origin, claims_.sequence(origin));
-  const WaitGroup confirmed([this, source, token, pids = std::move(pids), claimed = std::move(claimed),
+  const WaitGroup confirmed([this, source, token = commit.token, bearing = commit.bearing(),
+                             pids = std::move(pids), claimed = std::move(claimed),
                              once_landed = std::move(once_landed)] {
     for (const auto& [origin, sequence] : claimed) {
       INVARIANT(claims_.is_confirmed(origin, sequence),
@@ -232,7 +236,8 @@ void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, std:
       --process->unconfirmed_arrivals;
       process->unlisted_up_to = active_waves_.latest();
     }
-    post_.send(source, move::Landed{token}, launches_.awaits(source.node) ? Urgency::lazy : Urgency::prompt);
+    post_.send(source, move::Landed{token}, launches_.awaits(source.node) ? Urgency::lazy : Urgency::prompt,
+               bearing);
     for (const auto& then : once_landed) then();
   });
   for (const auto& confirm : others) confirm(confirmed.add());

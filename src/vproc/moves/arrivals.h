@@ -36,8 +36,7 @@ class Arrivals {
            const KernelHooks& hooks, const Hosts& hosts, Claims& claims, Users& users,
            const Presences& presences, Scheduler& scheduler, Residents& residents, const Debts& debts,
            Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
-           LargeImages& large_images, FullNodes& full_nodes, const Launches& launches,
-           JobNotices& job_notices);
+           LargeImages& large_images, FullNodes& full_nodes, Launches& launches, JobNotices& job_notices);
 
   // Some copy may have finished preparing.
   void wake() { timer_.set_within(0ms); }
@@ -56,7 +55,7 @@ class Arrivals {
     KernelHooks::Confirm holdings;
   };
 
-  std::optional<std::string> refusal() const;
+  std::optional<std::string> refusal(bool is_to_thing) const;
   std::unique_ptr<Pproc> restore(HostKind kind, Reader& image, NodeId from, KernelHooks::Confirm& holdings);
   void on(Incarnation from, const move::Image& message);
   void complete(Incarnation from, const move::Image& message, Reader& rest);
@@ -64,7 +63,7 @@ class Arrivals {
   void on(Incarnation from, move::Commit&& commit);
   std::unique_ptr<Resident> copy_for(Incarnation from, const move::Commit& commit, const move::Parcel& parcel,
                                      Reader& images, KernelHooks::Confirm& holdings);
-  void land_when_confirmed(Incarnation source, std::uint64_t token, std::vector<Pid> pids,
+  void land_when_confirmed(Incarnation source, const move::Commit& commit, std::vector<Pid> pids,
                            const NodeSet& origins, const std::vector<KernelHooks::Confirm>& others,
                            std::vector<std::function<void()>> once_landed);
   void unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit);
@@ -88,7 +87,7 @@ class Arrivals {
   Children& children_;
   LargeImages& large_images_;
   FullNodes& full_nodes_;
-  const Launches& launches_;
+  Launches& launches_;
   JobNotices& job_notices_;
   absl::btree_map<Key, Arriving> arriving_;
   absl::btree_set<Key> unprepared_;  // May name some that have since been given up.

@@ -6,15 +6,16 @@
 namespace vproc {
 
 Departures::Departures(const Roster& roster, const Timers& timers, Post& post, Barrier& barrier,
-                       const KernelHooks& hooks, Claims& claims, const Presences& presences,
-                       Residents& residents, ChildTables& child_tables, InFlight& in_flight,
-                       const Debts& debts, KeptJobs& kept_jobs, const Parents& parents,
+                       const KernelHooks& hooks, Claims& claims, HandOffs& hand_offs,
+                       const Presences& presences, Residents& residents, ChildTables& child_tables,
+                       InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs, const Parents& parents,
                        const JobNotices& job_notices, const ActiveWaves& active_waves)
     : roster_(roster),
       timers_(timers),
       post_(post),
       hooks_(hooks),
       claims_(claims),
+      hand_offs_(hand_offs),
       presences_(presences),
       residents_(residents),
       child_tables_(child_tables),
@@ -43,7 +44,14 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
   Departure& departure = departures_[commit.token] = {to, {}, std::move(landed)};
   for (Resident* process : processes) {
     check_may_leave(*process, to);
+    if (auto names = hand_offs_.name(process->pv.pid, process->pv.job, to.node);
+        departure.names.empty() || departure.names.back() != names) {
+      INVARIANT(hand_offs_.unconfirmed_origins(names).none(),
+                "process {} leaves for a node that has not been named", process->pv.pid.number);
+      departure.names.push_back(std::move(names));
+    }
     if (process->has_ties() && !roster_.is_on_this_machine(to.node)) process->extras->ties = {};
+    if (hooks_.leaving) hooks_.leaving(*process, to);
     commit.parcels.push_back(pack(*process, commit));
     if (auto& extras = commit.parcels.back().extras; extras && extras->alarm)
       extras->alarm->shift(-timers_.now().time_since_epoch());
@@ -62,7 +70,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
     departure.copies.push_back(residents_.withdraw(*process));
     departure.tokens.push_back(in_flight_.begin_departure(*process));
   }
-  post_.send(to, commit);
+  post_.send(to, commit, Urgency::prompt, commit.bearing());
 }
 
 // What the destination relies on, whichever part chose to send the process.

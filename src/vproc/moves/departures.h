@@ -21,6 +21,7 @@
 #include "vproc/process/residents.h"
 #include "vproc/reports/parents.h"
 #include "vproc/tracking/claims.h"
+#include "vproc/tracking/hand_offs.h"
 #include "vproc/waves/active_waves.h"
 
 namespace vproc {
@@ -28,9 +29,10 @@ namespace vproc {
 class Departures {
  public:
   Departures(const Roster& roster, const Timers& timers, Post& post, Barrier& barrier,
-             const KernelHooks& hooks, Claims& claims, const Presences& presences, Residents& residents,
-             ChildTables& child_tables, InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs,
-             const Parents& parents, const JobNotices& job_notices, const ActiveWaves& active_waves);
+             const KernelHooks& hooks, Claims& claims, HandOffs& hand_offs, const Presences& presences,
+             Residents& residents, ChildTables& child_tables, InFlight& in_flight, const Debts& debts,
+             KeptJobs& kept_jobs, const Parents& parents, const JobNotices& job_notices,
+             const ActiveWaves& active_waves);
 
   // `landed` also runs if the destination dies first: the process had moved, and shares its fate.
   void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
@@ -40,7 +42,8 @@ class Departures {
   bool has_lost_copy(JobId job) const;
 
   std::size_t size() const { return departures_.size(); }
-  void destroy_pprocs() { departures_.clear(); }
+  // The table is emptied first, since a copy's descriptors may ask `has_lost_copy` as they close.
+  void destroy_pprocs() { std::exchange(departures_, {}).clear(); }
 
  private:
   struct Departure {
@@ -48,6 +51,7 @@ class Departures {
     std::vector<std::unique_ptr<Resident>> copies;
     std::function<void()> landed;
     std::vector<InFlight::Token> tokens;
+    std::vector<HandOffs::Names> names;
   };
 
   void check_may_leave(const Resident& process, Incarnation to) const;
@@ -63,6 +67,7 @@ class Departures {
   Post& post_;
   const KernelHooks& hooks_;
   Claims& claims_;
+  HandOffs& hand_offs_;
   const Presences& presences_;
   Residents& residents_;
   ChildTables& child_tables_;

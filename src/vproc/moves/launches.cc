@@ -14,8 +14,9 @@ constexpr std::uint32_t least_parents = 16, least_children = 8;
 // Between two counts, after which no more are expected: once most parents have counted, and before that.
 constexpr Duration lull = 3ms, early_lull = 15ms;
 constexpr Duration longest_tally = 50ms;
-constexpr Duration patience = 120ms;    // Of a parent.
-constexpr Duration tally_life = 250ms;  // For the parents that come late.
+constexpr Duration patience = 120ms;          // Of a parent.
+constexpr Duration longest_expectation = 5s;  // Of a parent's first child.
+constexpr Duration tally_life = 250ms;        // For the parents that come late.
 // Of the children that stay. What has waited for the plots can then travel with those lines.
 constexpr Duration time_for_first_lines = 2ms;
 
@@ -32,23 +33,35 @@ struct Launches::Plots {
   static constexpr std::string_view name = "Plots";
   Pid parent;
   std::vector<LaunchPlan::Plot> plots;
+  std::optional<HandOff> named;
 };
 
 Launches::Launches(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks,
-                   const Tracker& tracker)
+                   const Tracker& tracker, HandOffs& hand_offs)
     : roster_(roster),
       timers_(timers),
       post_(post),
       hooks_(hooks),
       tracker_(tracker),
+      hand_offs_(hand_offs),
       patience_(timers, [this] { end_waits(); }) {
   post.on<Count>([this](Incarnation from, const Count& count) { on(from, count); });
   post.on<Plots>([this](Incarnation, const Plots& answer) { on(answer); });
 }
 
+bool Launches::is_planned(const Resident& parent) const {
+  return roster_.view().members.size() >= LaunchPlan::least_nodes &&
+         parent.pv.share <= whole_farm / least_parents;
+}
+
+void Launches::expect_children_of(const Resident& process) {
+  if (process.pv.pid != leader_of(process.pv.pgid) || !is_planned(process)) return;
+  expected_[process.pv.pid] = hand_offs_.name_any_node(process.pv.job);
+  expectation_.set_within(longest_expectation);
+}
+
 void Launches::count_child_of(const Resident& parent) {
-  if (roster_.view().members.size() < LaunchPlan::least_nodes || parent.pv.share > whole_farm / least_parents)
-    return;
+  if (!is_planned(parent)) return;
   Brood& brood = broods_[parent.pv.pid];
   brood.job = parent.pv.job;
   brood.share = parent.pv.share;
@@ -102,9 +115,12 @@ void Launches::end_waits() {
 }
 
 void Launches::on(const Plots& answer) {
+  const HandOffs::Name name = answer.named ? hand_offs_.take(*answer.named) : nullptr;
+  expected_.erase(answer.parent);
   const auto found = broods_.find(answer.parent);
   if (found == broods_.end()) return;
   Brood& brood = found->second;
+  brood.names.push_back(name);
   for (const LaunchPlan::Plot& plot : answer.plots) {
     brood.plots.push_back(plot);
     brood.unanswered -= std::min(brood.unanswered, plot.children);
@@ -128,8 +144,12 @@ void Launches::on(Incarnation from, const Count& count) {
 
 void Launches::answer(JobId job) {
   Tally& tally = tallies_.at(job);
-  for (LaunchPlan::Deal& deal : tally.plan.deal())
-    post_.send(deal.home, Plots{deal.parent, std::move(deal.plots)}, Urgency::prompt, Bearing::none());
+  for (LaunchPlan::Deal& deal : tally.plan.deal()) {
+    std::vector<NodeId> nodes;
+    std::ranges::transform(deal.plots, std::back_inserter(nodes), &LaunchPlan::Plot::node);
+    const auto named = hand_offs_.name_for(deal.home, job.origin(), std::move(nodes));
+    post_.send(deal.home, Plots{deal.parent, std::move(deal.plots), named}, Urgency::prompt, Bearing::none());
+  }
   if (const Duration left = tally.began + tally_life - timers_.now(); left > 0ms)
     return tally.timer.set(left);
   tallies_.erase(job);

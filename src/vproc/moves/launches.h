@@ -14,15 +14,19 @@
 #include "vproc/kernel.h"
 #include "vproc/moves/launch_plan.h"
 #include "vproc/process/resident.h"
+#include "vproc/tracking/hand_offs.h"
 #include "vproc/tracking/tracker.h"
 
 namespace vproc {
 
 class Launches {
  public:
-  Launches(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks,
-           const Tracker& tracker);
+  Launches(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks, const Tracker& tracker,
+           HandOffs& hand_offs);
 
+  // It has just been placed here. If it is one of a launch's parents, it will need no answer from the
+  // tracker.
+  void expect_children_of(const Resident& process);
   void count_child_of(const Resident& parent);
   void send_counts();
   bool is_awaited_by(Pid parent) const;
@@ -41,6 +45,7 @@ class Launches {
     std::uint16_t share = 0;
     std::uint32_t untold = 0, unanswered = 0;
     std::deque<LaunchPlan::Plot> plots;
+    std::vector<HandOffs::Name> names;  // Of their nodes.
     Instant awaited_until{};
   };
   struct Tally {
@@ -51,6 +56,7 @@ class Launches {
     Timer timer;
   };
 
+  bool is_planned(const Resident& parent) const;
   void on(Incarnation from, const Count& count);
   void on(const Plots& answer);
   void answer(JobId job);
@@ -61,9 +67,12 @@ class Launches {
   Post& post_;
   const KernelHooks& hooks_;
   const Tracker& tracker_;
+  HandOffs& hand_offs_;
   std::map<Pid, Brood> broods_;  // By parent.
   std::map<JobId, Tally> tallies_;
+  std::map<Pid, HandOffs::Name> expected_;  // The parents that have had no plots yet.
   Timer patience_;
+  Timer expectation_{timers_, [this] { expected_.clear(); }};
 };
 
 }  // namespace vproc

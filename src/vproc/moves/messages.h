@@ -19,6 +19,7 @@ struct Propose {
   static constexpr std::string_view name = "ProposeMove";
   Pid pid;
   Attempt attempt;
+  bool is_to_thing = false;  // See Kernel::send_to_thing.
 };
 
 struct Image {
@@ -30,6 +31,7 @@ struct Image {
   std::string_view image;
   LargeImages::Number sent_ahead = 0;
   bool follows_outline = false;
+  bool is_to_thing = false;
 };
 
 struct Reply {
@@ -68,6 +70,8 @@ struct Commit {
   bool is_for_start = false;  // The process was moved in the usual way, but only so as to begin there.
   LargeImages::Number sent_ahead = 0;
   Latecomers latecomers;  // Among the processes that the parcels name.
+
+  Bearing bearing() const { return jobs.size() == 1 ? Bearing::of(jobs.begin()->first) : Bearing{}; }
 };
 
 struct Landed {

@@ -56,7 +56,8 @@ void MoveQueue::leave(Pid process, ReturnAddress request) {
 }
 
 void MoveQueue::hand_over(Pid process, Incarnation to) {
-  if (auto line = lines_.extract(process)) post_.send(to, HandOver{process, std::move(line.mapped().places)});
+  if (auto line = lines_.extract(process))
+    post_.send(to, HandOver{process, std::move(line.mapped().places)}, Urgency::prompt, Bearing::none());
 }
 
 // An asker that has gone quiet must hold nobody up. If it asks again, it goes to the back.

@@ -17,6 +17,13 @@ bool would_leave_its_room(const Resident& process, MovePurpose purpose) {
   return process.is_tenant() && purpose < MovePurpose::to_room;
 }
 
+// A proposal only spares a process a freeze in vain. The destination has just granted this one its room, and
+// may still refuse its image.
+bool has_been_invited(const Resident& process, const request::Move& request) {
+  return request.purpose == MovePurpose::to_room && !request.is_to_thing && process.is_tenant() &&
+         process.extras->tenancy->is_on_its_way && process.pproc->kind() != HostKind::native;
+}
+
 // A real program may be frozen for as long as its memory takes to copy, which could use up its grace. The
 // grace ends in its death, so a move waits, and then finds it gone.
 bool is_in_its_grace(const Resident& process) {
@@ -37,15 +44,16 @@ bool is_waiting_to_go_to(const Resident& process, NodeId node) {
 }  // namespace
 
 Moves::Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks, Claims& claims,
-             const Presences& presences, Scheduler& scheduler, const ParentLinks& parent_links,
-             const Residents& residents, const InFlight& in_flight, Debts& debts, Courier& courier,
-             Parents& parents, const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
-             Departures& departures)
+             HandOffs& hand_offs, const Presences& presences, Scheduler& scheduler,
+             const ParentLinks& parent_links, const Residents& residents, const InFlight& in_flight,
+             Debts& debts, Courier& courier, Parents& parents, const ActiveWaves& active_waves,
+             RowGate& row_gate, LargeImages& large_images, Departures& departures)
     : roster_(roster),
       timers_(timers),
       post_(post),
       hooks_(hooks),
       claims_(claims),
+      hand_offs_(hand_offs),
       presences_(presences),
       scheduler_(scheduler),
       parent_links_(parent_links),
@@ -70,7 +78,7 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
   if (request.since != 0 && request.since != member->since)
     return about_node(Error::unavailable, request.to, "has started again");
-  if (member->draining) return about_node(Error::refused, request.to, "is draining");
+  if (member->draining && !request.is_to_thing) return about_node(Error::refused, request.to, "is draining");
   if (!member->takes_work) return about_node(Error::refused, request.to, "takes no work");
   if (member->capacity.is_transient && !process.is_tenant() && request.purpose != MovePurpose::to_holder)
     return about_node(Error::refused, request.to, "is transient, and runs only needs");
@@ -99,7 +107,8 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
     return courier_.bounce(back, no_node, Urgency::lazy);
   // A subreaper would ignore the report of this move until it has the process in its table.
   if (process.awaits_adoption) return courier_.bounce(back);
-  if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
+  if (would_leave_its_room(process, request.purpose) || (request.is_by_hand && process.pproc->attempt() != 0))
+    return move_with_need(process, request, back);
 
   const move::Attempt attempt = ++last_attempt_;
   process.moving_to = roster_.incarnation_of(request.to);
@@ -110,18 +119,25 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   const bool checks_ties = heeds_ties && hooks_.ties->may_keep(process);
   moves_[pv.pid].heeds_ties = heeds_ties;
   moves_[pv.pid].purpose = request.purpose;
+  moves_[pv.pid].is_to_thing = request.is_to_thing;
   process.pproc->expect_move(request.force);
   if (checks_ties) ++moves_[pv.pid].consents_left;
-  post_.send(request.to, move::Propose{pv.pid, attempt});
+  if (has_been_invited(process, request)) {
+    --moves_[pv.pid].consents_left;
+  } else {
+    post_.send(request.to, move::Propose{pv.pid, attempt, request.is_to_thing}, Urgency::prompt,
+               Bearing::none());
+  }
   parents_.report(process, consented);
-  claims_.confirm(unconfirmed_origins(process), consented);
+  const HandOffs::Names names = moves_[pv.pid].names = hand_offs_.name(pv.pid, pv.job, request.to);
+  claims_.confirm(unconfirmed_origins(process) | hand_offs_.unconfirmed_origins(names), consented);
   if (checks_ties) hooks_.ties->check(process, unless_tied(pv.pid, [consented](Resident&) { consented(); }));
 }
 
 void Moves::move_with_need(Resident& tenant, const request::Move& request, ReturnAddress back) {
   if (request.purpose != MovePurpose::asked || hooks_.room == nullptr)
     return courier_.answer(back, {Error::refused, "it has been granted room"});
-  hooks_.room->move(tenant, request.to, request.force, courier_.answerer(back));
+  hooks_.room->move(tenant, request.to, request.force, courier_.answerer(back), request.is_to_thing);
 }
 
 TieKeeper::OnChecked Moves::unless_tied(Pid pid, std::function<void(Resident&)> go_on) {
@@ -215,8 +231,10 @@ void Moves::send_image(Resident& process) {
 
 void Moves::post_image(const Resident& process, std::string_view image) {
   Move& move = moves_.at(process.pv.pid);
-  post_.send(move.to.node, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image,
-                                       std::exchange(move.sent_ahead, 0), move.has_outline});
+  post_.send(move.to.node,
+             move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image,
+                         std::exchange(move.sent_ahead, 0), move.has_outline, move.is_to_thing},
+             Urgency::prompt, Bearing::of(process.pv.job));
   if (move.step != Move::Step::copying) return;
   move.has_outline = true;
   move.image = {};
@@ -324,7 +342,7 @@ std::optional<ReturnAddress> Moves::undo(Resident& process) {
     process.pproc->thaw();
     scheduler_.wake(process);
     if (move.sent_ahead != 0) large_images_.cancel(move.to, move.sent_ahead);
-    post_.send(move.to, move::Abort{move.attempt});
+    post_.send(move.to, move::Abort{move.attempt}, Urgency::prompt, Bearing::none());
     if (move.on_abort) move.on_abort(move.to);
   }
   if (!process.state.has_died()) parents_.report(process);

@@ -30,6 +30,7 @@
 #include "vproc/reports/parents.h"
 #include "vproc/routing/courier.h"
 #include "vproc/tracking/claims.h"
+#include "vproc/tracking/hand_offs.h"
 #include "vproc/waves/active_waves.h"
 #include "vproc/waves/row_gate.h"
 
@@ -38,10 +39,10 @@ namespace vproc {
 class Moves {
  public:
   Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks, Claims& claims,
-        const Presences& presences, Scheduler& scheduler, const ParentLinks& parent_links,
-        const Residents& residents, const InFlight& in_flight, Debts& debts, Courier& courier,
-        Parents& parents, const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
-        Departures& departures);
+        HandOffs& hand_offs, const Presences& presences, Scheduler& scheduler,
+        const ParentLinks& parent_links, const Residents& residents, const InFlight& in_flight, Debts& debts,
+        Courier& courier, Parents& parents, const ActiveWaves& active_waves, RowGate& row_gate,
+        LargeImages& large_images, Departures& departures);
 
   void begin(Resident& process, const request::Move& request, ReturnAddress back);
   // The pproc may have finished freezing.
@@ -68,9 +69,11 @@ class Moves {
     LargeImages::Number sent_ahead = 0;
     bool heeds_ties = false;  // It is to leave its machine, and not by force.
     MovePurpose purpose = MovePurpose::asked;
+    bool is_to_thing = false;
     bool has_outline = false;  // The destination has been sent one.
     bool has_caught_up = false;
     bool has_shown_rows = false;
+    HandOffs::Names names;
     KernelHooks::OnAbort on_abort;
     absl::btree_set<Pid> deposit_claims;  // A subreaper's deposits are claimed only while they travel.
   };
@@ -100,6 +103,7 @@ class Moves {
   Post& post_;
   const KernelHooks& hooks_;
   Claims& claims_;
+  HandOffs& hand_offs_;
   const Presences& presences_;
   Scheduler& scheduler_;
   const ParentLinks& parent_links_;

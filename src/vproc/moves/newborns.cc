@@ -28,7 +28,7 @@ class TieCheck {
 }  // namespace
 
 Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hooks, const Tracker& tracker,
-                   Claims& claims, const Presences& presences, Scheduler& scheduler,
+                   Claims& claims, HandOffs& hand_offs, const Presences& presences, Scheduler& scheduler,
                    const Residents& residents, const ChildTables& child_tables, const InFlight& in_flight,
                    Debts& debts, const ActiveWaves& active_waves, RowGate& row_gate,
                    LargeImages& large_images, const FullNodes& full_nodes, Launches& launches,
@@ -38,6 +38,7 @@ Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hook
       hooks_(hooks),
       tracker_(tracker),
       claims_(claims),
+      hand_offs_(hand_offs),
       presences_(presences),
       scheduler_(scheduler),
       residents_(residents),
@@ -85,10 +86,13 @@ void Newborns::send() {
   if (awaits_rest_of_burst || !has_news_) return;
   has_news_ = false;
   absl::btree_map<NodeId, Batch> batches;
+  std::vector<HandOffs::Names> names;  // Until the batches have left.
   NodeSet awaited;
   TieCheck ties(hooks_.ties);
   // A turn must stay short, or on a starved machine our heartbeats would wait for it.
   std::vector<Newborn> unsent;
+  decltype(Resident::presence) siblings{};  // The next two hold for all that have these.
+  bool are_confirmed = false, await_trackers = false;
   auto next = waiting_.begin();
   const std::size_t batch_limit = waiting_.size() < most_held ? most_batches : most_placed;
   for (std::size_t placed = 0; next != waiting_.end() && placed < most_placed && batches.size() < batch_limit;
@@ -97,9 +101,14 @@ void Newborns::send() {
     Resident* child = find_newborn(newborn.pid);
     if (child == nullptr) continue;
     // Waves must find this node before it sends members on, or they could outrun one hop after another.
-    const NodeSet unconfirmed = presences_.unconfirmed_origins(child->presence);
-    if (unconfirmed.any() && !is_hopeless(unconfirmed)) {
-      awaited |= unconfirmed;
+    if (std::exchange(siblings, child->presence) != child->presence) {
+      const NodeSet unconfirmed = presences_.unconfirmed_origins(siblings);
+      are_confirmed = unconfirmed.none();
+      await_trackers = !are_confirmed && !is_hopeless(unconfirmed);
+      if (await_trackers) awaited |= unconfirmed;
+    }
+    if (await_trackers) {
+      if (roster_.is_up(newborn.to) && newborn.to != roster_.here()) name(*child, newborn, newborn.to);
       unsent.push_back(newborn);
     } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
@@ -108,13 +117,20 @@ void Newborns::send() {
                awaits_debt(*child) || (ties.may_keep(*child) && awaits_release(*child, newborn))) {
       unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn);
-               unconfirmed.none() && !newborn.is_gated() && can_leave(*child, to)) {
-      batches[to].emplace_back(child, newborn.birth);
-      ++placed;
+               are_confirmed && !newborn.is_gated() && can_leave(*child, to)) {
+      if (name(*child, newborn, to)) {
+        batches[to].emplace_back(child, newborn.birth);
+        names.push_back(newborn.names);
+        ++placed;
+      } else if (const NodeSet unnamed = hand_offs_.unconfirmed_origins(newborn.names);
+                 is_hopeless(unnamed)) {
+        start_here(*child, to);
+      } else {
+        awaited |= unnamed;
+        unsent.push_back(newborn);
+      }
     } else {
-      if (to != roster_.here()) RARE("child starts beside its parent after all");
-      child->state.become(Stage::settled, child->pv.pid);
-      scheduler_.wake(*child);
+      start_here(*child, to);
     }
   }
   has_news_ |= next != waiting_.end();
@@ -123,6 +139,19 @@ void Newborns::send() {
   for (const auto& [to, batch] : batches) send(to, batch);
   if (awaited.any()) await_confirmation(awaited);
   if (waiting_.empty()) launches_.forget_counts();
+}
+
+void Newborns::start_here(Resident& child, NodeId instead_of) {
+  if (instead_of != roster_.here()) RARE("child starts beside its parent after all");
+  child.state.become(Stage::settled, child.pv.pid);
+  scheduler_.wake(child);
+}
+
+// Gives whether the trackers have confirmed it.
+bool Newborns::name(const Resident& child, Newborn& newborn, NodeId to) {
+  newborn.to = to;
+  newborn.names = hand_offs_.name(child.pv.pid, child.pv.job, to);
+  return hand_offs_.are_confirmed(newborn.names);
 }
 
 // Rather than wait long for a node that may be silent, it starts beside its parent.
@@ -226,7 +255,8 @@ void Newborns::send(NodeId to, const Batch& batch) {
   Shipment shipment{destination, {}, std::move(charges)};
   for (const auto& [child, birth] : batch) {
     const std::size_t next = shipment.children.size();
-    if (next < saved.size() && saved[next] == child) shipment.children.push_back({child->pv.pid, birth, to});
+    if (next < saved.size() && saved[next] == child)
+      name(*child, shipment.children.emplace_back(Newborn{child->pv.pid, birth}), to);
   }
   const auto number =
       large_images_.send(destination, std::move(images), std::bind_front(&Newborns::conclude, this));
@@ -317,13 +347,7 @@ Resident* Newborns::find_newborn(Pid pid) const {
 void Newborns::await_confirmation(const NodeSet& origins) {
   // By the time of the retry, a silent tracker may have become a suspect.
   retry_.set_within(100ms);
-  const NodeSet fresh = origins & ~confirming_;
-  if (fresh.none()) return;
-  confirming_ |= fresh;
-  claims_.confirm(fresh, [this, fresh] {
-    confirming_ &= ~fresh;
-    has_news_ = true;
-  });
+  claims_.confirm(origins, [this] { has_news_ = true; });
 }
 
 }  // namespace vproc

@@ -24,6 +24,7 @@
 #include "vproc/process/residents.h"
 #include "vproc/process/scheduler.h"
 #include "vproc/tracking/claims.h"
+#include "vproc/tracking/hand_offs.h"
 #include "vproc/tracking/tracker.h"
 #include "vproc/waves/active_waves.h"
 #include "vproc/waves/row_gate.h"
@@ -33,9 +34,9 @@ namespace vproc {
 class Newborns {
  public:
   Newborns(const Roster& roster, Timers& timers, const KernelHooks& hooks, const Tracker& tracker,
-           Claims& claims, const Presences& presences, Scheduler& scheduler, const Residents& residents,
-           const ChildTables& child_tables, const InFlight& in_flight, Debts& debts,
-           const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
+           Claims& claims, HandOffs& hand_offs, const Presences& presences, Scheduler& scheduler,
+           const Residents& residents, const ChildTables& child_tables, const InFlight& in_flight,
+           Debts& debts, const ActiveWaves& active_waves, RowGate& row_gate, LargeImages& large_images,
            const FullNodes& full_nodes, Launches& launches, FamilyLinks& family_links,
            Departures& departures);
 
@@ -68,6 +69,7 @@ class Newborns {
     bool has_been_shown = false;  // See RowGate.
     // While it awaits word from its streams' homes or from listers, this says since when.
     std::shared_ptr<std::optional<Instant>> gated_since;
+    HandOffs::Names names;  // Of `to`.
 
     bool is_gated() const { return gated_since && gated_since->has_value(); }
   };
@@ -82,9 +84,11 @@ class Newborns {
 
   std::function<void()> close_gate(Newborn& newborn);
   bool waits_at_gate(const Resident& child, Newborn& newborn);
+  void start_here(Resident& child, NodeId instead_of);
   bool awaits_release(Resident& child, Newborn& newborn);
   bool awaits_debt(Resident& child);
   NodeId choose_node(Resident& child, Newborn& newborn);
+  bool name(const Resident& child, Newborn& newborn, NodeId to);
   bool can_leave(const Resident& child, NodeId to) const;
   bool is_hopeless(const NodeSet& origins) const;
   void send(NodeId to, const Batch& batch);
@@ -102,6 +106,7 @@ class Newborns {
   const KernelHooks& hooks_;
   const Tracker& tracker_;
   Claims& claims_;
+  HandOffs& hand_offs_;
   const Presences& presences_;
   Scheduler& scheduler_;
   const Residents& residents_;
@@ -119,7 +124,6 @@ class Newborns {
   std::pair<Pid, NodeId> last_choice_;  // For a child of that parent.
   std::map<LargeImages::Number, Shipment> shipments_;
   bool has_news_ = false;  // Since `send` last looked at them.
-  NodeSet confirming_;
   absl::btree_set<Debt> awaited_debts_;
   std::size_t added_ = 0;  // In this turn.
   Timer retry_, watch_;

@@ -38,15 +38,23 @@ void FamilyLinks::on_moved(Pid parent) {
   review_timer_.set_within(after_move);
 }
 
+// A job's status goes to the coordinators, and its client is most likely where it began.
+NodeSet FamilyLinks::nodes_for(const Resident& parent) const {
+  NodeSet nodes = parent.children ? parent.children->nodes_of_living() : NodeSet();
+  if (nodes.count() > most_nodes) nodes.reset();
+  if (nodes.none() || parent.pid() != leader_of(parent.pv.job)) return nodes;
+  for (const NodeId coordinator : roster_.view().coordinators) nodes.set(number_of(coordinator));
+  return nodes.set(number_of(parent.pv.job.origin()));
+}
+
 void FamilyLinks::review_families() {
   const Instant now = timers_.now();
   std::vector<Pid> forgotten;
   for (auto& [pid, review] : reviews_) {
     if (review.due <= now) {
       const Resident* parent = residents_.find(pid);
-      const NodeSet nodes =
-          parent != nullptr && parent->children ? parent->children->nodes_of_living() : NodeSet();
-      if (nodes.none() || nodes.count() > most_nodes) {
+      const NodeSet nodes = parent != nullptr ? nodes_for(*parent) : NodeSet();
+      if (nodes.none()) {
         forgotten.push_back(pid);
         continue;
       }

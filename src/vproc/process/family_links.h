@@ -1,5 +1,5 @@
 // Keeps a parent's node connected to its children's, on a farm that uses the grid. Their exits then need no
-// corner.
+// corner. Nor does the status of a job whose first process is such a parent.
 //
 // Handshakes would slow a launch, so they wait until the parent has stopped placing children.
 #pragma once
@@ -27,6 +27,7 @@ class FamilyLinks {
     bool is_routine = false;  // Nothing has changed since the last.
   };
 
+  NodeSet nodes_for(const Resident& parent) const;
   void review_families();
 
   const Roster& roster_;

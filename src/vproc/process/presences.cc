@@ -10,6 +10,7 @@ Claim claim_for(Scope scope) { return {scope.id, role_of(scope.kind)}; }
 // The memory of those parts of a job's description whose size its user chooses.
 std::size_t weight_of(const Job& job) {
   constexpr std::size_t bytes_per_entry = 128;
+  constexpr std::size_t copies = 2;  // The link to the job's agent has one too.
   const auto weigh = [](const std::vector<std::string>& words) {
     std::size_t bytes = words.capacity() * sizeof(std::string);
     for (const std::string& word : words) bytes += word.size();
@@ -17,7 +18,7 @@ std::size_t weight_of(const Job& job) {
   };
   std::size_t bytes = job.tmpdir.size();
   for (const auto& [program, options] : job.needs) bytes += bytes_per_entry + program.size() + weigh(options);
-  return bytes;
+  return copies * bytes;
 }
 
 }  // namespace
@@ -85,11 +86,15 @@ void Presences::close(JobId job) {
 
 NodeSet Presences::unconfirmed_origins(std::span<Presence* const> presences) const {
   NodeSet origins;
+  add_unconfirmed_origins(presences, origins);
+  return origins;
+}
+
+void Presences::add_unconfirmed_origins(std::span<Presence* const> presences, NodeSet& origins) const {
   for (const Presence* presence : presences) {
     const NodeId origin = presence->scope.id.origin();
     if (!claims_.is_confirmed(origin, presence->claim_sequence)) origins.set(number_of(origin));
   }
-  return origins;
 }
 
 void Presences::leave_idle() {

@@ -33,6 +33,7 @@ class Presences {
 
   // The origins of those that their tracker may not know of yet, so that a wave could miss this node.
   NodeSet unconfirmed_origins(std::span<Presence* const> presences) const;
+  void add_unconfirmed_origins(std::span<Presence* const> presences, NodeSet& origins) const;
   const auto& all() const { return presences_; }
 
   Event<Presence&> created;            // It has no members yet.

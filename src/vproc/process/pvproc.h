@@ -90,13 +90,13 @@ struct Pvproc {
   std::uint8_t stopped_by = 0;                  // The signal, or 0 while it runs.
   std::optional<SignalInfo::Audience> sigstop;  // Of the last, unless it has been continued since.
   bool is_suspended = false;                    // With its whole job, of which its parent hears nothing.
+  bool is_change_collected = false;  // The last of `changes`. Only a child with subreapers is told.
   bool shares_stop = false;      // Since its last SIGCONT, a stop signal may have gone to it and its parent.
   bool owed_hang_up = false;     // Should its group be orphaned before it is continued.
   bool is_relied_on = false;     // It has been relied on as its group's anchor.
   std::uint32_t changes = 0;     // How often it has stopped or continued.
   bool left_orphans = false;     // Some descendant, or a notice, may have been left behind.
-  bool has_need_to_run = false;  // As in ForkOptions.
-  Loss heard_loss = Loss::none;  // From the children that it has collected.
+  bool has_need_to_run = false;  // As in ForkOptions, or it is a `need` that has lost an attempt.
   bool was_told_to_end = false;  // By a signal from anybody but itself.
   std::uint64_t calls = 0;       // The sequence number of its last call.
   std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.

@@ -70,6 +70,8 @@ void Resident::set_child_flags(bool no_stop_signals, bool no_zombies) {
   pv.no_zombies = no_zombies;
 }
 
+std::size_t Resident::pending_count() const { return signals ? signals->all().size() : 0; }
+
 bool Resident::has_signal() const {
   const SignalInfo* first = signals ? signals->first_in(~pv.blocked) : nullptr;
   return first != nullptr && (pv.caught & bit_of(first->signal)) != 0;

@@ -34,6 +34,7 @@ class Resident : public Vproc, public Runnable {
   SignalMask blocked() const final { return pv.blocked; }
   void set_child_flags(bool no_stop_signals, bool no_zombies) final;
   bool has_signal() const final;
+  std::size_t pending_count() const final;
   std::optional<SignalInfo> take_signal() final;
   SignalMask pending() const final { return signals ? signals->mask() : 0; }
   std::optional<SignalInfo> take_signal_in(SignalMask wanted) final;
@@ -47,6 +48,7 @@ class Resident : public Vproc, public Runnable {
   bool is_tenant() const { return extras && extras->tenancy; }
   bool is_in_running_need() const;
   bool is_parked() const { return extras && extras->parked; }
+  bool is_in_lot() const { return is_parked() && extras->parked->tenancy; }  // It has given up its room.
   Undertaking* undertaking() const { return extras && extras->undertaking ? &*extras->undertaking : nullptr; }
   ChildTable& child_table();
   bool has_children() const { return children && !children->entries().empty(); }

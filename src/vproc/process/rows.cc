@@ -12,7 +12,7 @@ RunState state_of(const Resident& process) {
 
 std::optional<std::string> what_it_waits_for(const Resident& process) {
   if (process.state.has_died()) return std::nullopt;
-  if (process.is_parked() && process.extras->parked->tenancy) return "parked, and waiting for room";
+  if (process.is_in_lot()) return "parked, and waiting for room";
   return process.pproc->waits_for();
 }
 
@@ -52,11 +52,14 @@ ProcessRow Rows::of(const Resident& process) const {
                  process.pproc->footprint(),
                  pv.born};
   if (const std::optional<std::string> room = what_it_waits_for(process)) {
-    if (row.state != RunState::stopped) row.state = RunState::queued;
+    const bool is_held = process.pproc->is_held();
+    if (row.state != RunState::stopped || is_held) row.state = is_held ? RunState::held : RunState::queued;
     row.why = joined(*room, row.why);
-    row.need = process.pproc->queued_need();
+    if (!is_held) row.need = process.pproc->queued_need();
   }
   row.is_beside_output = holds_output(hooks_, process);
+  if (const Undertaking* part = process.undertaking(); part != nullptr && !part->outputs.empty())
+    row.outputs = part->outputs;
   return row;
 }
 

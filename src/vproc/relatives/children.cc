@@ -2,6 +2,8 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
+#include "vproc/process/lost_needs.h"
+#include "vproc/requeued.h"
 
 namespace vproc {
 namespace {
@@ -74,7 +76,7 @@ Children::Children(const Roster& roster, Post& post, const KernelHooks& hooks, C
 void Children::on_report(Resident& parent, const request::Report& report, ReturnAddress back) {
   NodeSet unconfirmed;
   take(parent, report, unconfirmed);
-  answer(parent.pv.job, back, {std::nullopt, parent.as_parent()}, Urgency::prompt, unconfirmed);
+  answer(back, {std::nullopt, parent.as_parent()}, Urgency::prompt, unconfirmed);
 }
 
 // The orphan's node may let go of its IDs once it has the answer.
@@ -97,8 +99,8 @@ void Children::on_orphan(Resident& subreaper, const request::Adopt& request, Ret
       adopt_deposit(subreaper, report.child, kept.mapped());
     } else if (report.status.is_final() && subreaper.extras->is_subreaper) {
       adopt_deposit(subreaper, report.child,
-                    {report.pgid, report.sid, report.status, report.usage, report.user, report.born,
-                     report.has_execed});
+                    {report.pgid, report.sid, report.status, report.usage.or_blank(), report.user,
+                     report.born, report.has_execed});
     }
     subreaper.pv.left_orphans |= report.left_orphans;
   }
@@ -112,11 +114,12 @@ void Children::on_orphan(Resident& subreaper, const request::Adopt& request, Ret
                        .changes = report.changes,
                        .born = report.born};
     Entry& entry = enter_adopted(subreaper, orphan);
-    if (report.status.kind == Status::Kind::stopped) subreaper.children->set_news(entry, report.status);
+    if (report.status.kind == Status::Kind::stopped && !report.is_collected)
+      subreaper.children->set_news(entry, report.status);
     scheduler_.wake(subreaper);
     check_alive(subreaper, entry);
   }
-  answer(subreaper.pv.job, back, {std::nullopt, subreaper.as_parent()}, Urgency::prompt, origins);
+  answer(back, {std::nullopt, subreaper.as_parent()}, Urgency::prompt, origins);
 }
 
 Children::Entry& Children::enter_adopted(Resident& subreaper, const Child& orphan) {
@@ -163,7 +166,7 @@ void Children::on_offer(Resident& heir, const request::Offer& offer, ReturnAddre
                      end = begin_inquiry(heir, offer.child)] {
     const Resident* same = residents_.find(pid);
     if (same != nullptr && (has_had(*same, child) || wake_keeper(pid, child) != nullptr)) {
-      answer(same->pv.job, back, {}, Urgency::prompt, origins);
+      answer(back, {}, Urgency::prompt, origins);
     } else {
       courier_.bounce(back);
     }
@@ -306,9 +309,9 @@ void Children::on_exits(Resident& parent, const request::Exited& exited, ReturnA
   const bool is_awaited =
       parent.presence[Resident::in_job]->closing || (parent.extras && parent.extras->is_subreaper);
   const Urgency urgency = is_awaited ? Urgency::prompt : Urgency::lazy;
-  if (!parent.state.has_finished()) return answer(parent.pv.job, back, {}, urgency, unconfirmed);
+  if (!parent.state.has_finished()) return answer(back, {}, urgency, unconfirmed);
   // A child that has ended need not be found and told. Its node keeps its IDs until a subreaper has them.
-  const WaitGroup passed_on([=, this, job = parent.pv.job] { answer(job, back, {}, urgency, unconfirmed); });
+  const WaitGroup passed_on([=, this] { answer(back, {}, urgency, unconfirmed); });
   for (const request::Report& report : exited.reports) orphans_.on_exit(pid, report, passed_on.add());
   passed_on.close();
 }
@@ -319,7 +322,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   Child& child = entry->child;
   const bool fresh = !child.is_zombie() && report.version > child.version;
   if (fresh && (child.pgid != report.pgid || child.sid != report.sid)) regroup(parent, *entry, report);
-  unconfirmed |= presences_.unconfirmed_origins(std::array{entry->group, entry->session});
+  presences_.add_unconfirmed_origins(std::array{entry->group, entry->session}, unconfirmed);
   if (!fresh) {
     RARE("stale report is dropped");
     return;
@@ -330,14 +333,13 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   child.has_execed = report.has_execed;
   child.may_have_changed_room |= report.leaves_its_room;
   child.is_need |= report.is_need;
-  child.passed_loss = report.passed_loss;
   if (report.is_need && report.status.is_final() && hooks_.need_ended)
-    hooks_.need_ended(parent.job(), child.pid, report.where.at, report.status, report.usage);
+    hooks_.need_ended(parent.job(), child.pid, report.where.at, report.status, report.usage.or_blank());
   child.regrouped_by = report.regrouped_by;
   parent.pv.left_orphans |= report.left_orphans;
   if (Box<Undertaking> left = report.undertaking; left && parent.undertaking() != nullptr)
     parent.undertaking()->inherit(*left);
-  if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
+  if (report.usage.or_blank() != Usage{}) parent.children->usage[child.pid.number] = *report.usage;
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
 
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
@@ -350,9 +352,9 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
 }
 
 // The child's node lets go of its group and session when it has this answer, so we must have them first.
-void Children::answer(JobId job, ReturnAddress back, const request::Answer& answer, Urgency urgency,
+void Children::answer(ReturnAddress back, const request::Answer& answer, Urgency urgency,
                       const NodeSet& unconfirmed) {
-  if (unconfirmed.none()) return courier_.answer(back, answer, urgency, Bearing::of(job));
+  if (unconfirmed.none()) return courier_.answer(back, answer, urgency);
   claims_.confirm(unconfirmed, [this, back, answer] { courier_.answer(back, answer); });
 }
 
@@ -390,6 +392,7 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
     child_tables_.count_zombie(parent, entry, +1);
     active_waves_.on_zombie(parent, entry.child);
     const Pid child = entry.child.pid;
+    if (news.is_loss() && news != status_of_requeued()) note_loss(parent, entry.child);
     if (parent.extras && parent.extras->has_been_subreaper) note_ended(parent.extras->ended_children, child);
     entry.child.has_deposits =
         parent.has_subreapers() || (parent.extras && !parent.extras->passed_over.empty());
@@ -401,6 +404,16 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
   }
   if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) tell_of_child(parent, signal);
   scheduler_.wake(parent);
+}
+
+// It makes no difference whether the parent ever collects the child. A `need` that gives up after a lost
+// attempt ends with that status in its turn.
+void Children::note_loss(Resident& parent, const Child& child) {
+  if (child.pid.number == parent.pproc->attempt()) {
+    parent.pv.has_need_to_run = true;
+  } else if (child.stands_for_need() && is_loss_final(parent)) {
+    hooks_.need_lost(parent.pv.job, node_of_news(child, roster_));
+  }
 }
 
 // A real program could act on a status in ways that we cannot hold back until the output that came with it is
@@ -441,8 +454,9 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
 
   Entry& entry = **selected;
   Waited waited{entry.child.pid, *entry.child.news};
+  waited.user = parent.user_ids_of(entry.child).real;
   waited.node = node_of_news(entry.child, roster_);
-  if (!parent.is_tenant()) waited.loss = entry.child.loss();
+  waited.stands_for_need = entry.child.stands_for_need();
   waited.may_have_changed_room = entry.child.may_have_changed_room;
   waited.shares_stop = entry.child.shares_stop && waited.status.kind == Status::Kind::stopped;
   const auto usage = parent.children->usage.find(waited.pid.number);
@@ -450,15 +464,24 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   if (what.peek) return waited;
   if (entry.child.has_deposits) withdraw_deposits(parent, waited.pid);
   if (entry.child.has_deposits) return not_yet(what);
-  const bool is_attempt = waited.pid.number == parent.pproc->attempt();  // It makes up for those before it.
-  parent.pv.heard_loss = is_attempt ? waited.loss : std::max(parent.pv.heard_loss, waited.loss);
   if (waited.usage != Usage{}) parent.add_usage(waited.usage.as_childs());
   if (entry.child.is_zombie()) {
     child_tables_.reap(parent, entry);
   } else {
     parent.children->set_news(entry, std::nullopt);
+    if (parent.has_subreapers()) tell_collected(parent, entry.child);
   }
   return waited;
+}
+
+// The parent does not end, and so the child is not adopted, until the child has heard.
+void Children::tell_collected(Resident& parent, const Child& child) {
+  ++parent.awaited_kin;
+  courier_.send(child.pid, request::Collected{child.changes},
+                [this, &parent](const request::Answer&, NodeId) {
+                  --parent.awaited_kin;
+                  scheduler_.wake(parent);
+                });
 }
 
 void Children::tell_children(Resident& parent, std::function<void()> done) {
@@ -467,7 +490,8 @@ void Children::tell_children(Resident& parent, std::function<void()> done) {
   const WaitGroup told(std::move(done));
   for (const auto& entry : parent.children->entries()) {
     if (!entry.child.is_zombie())
-      courier_.send(entry.child.pid, request::Reparent{parent.pv.pid, parent.as_parent()}, told.add());
+      courier_.send(entry.child.pid, request::Reparent{parent.pv.pid, parent.as_parent()}, told.add(),
+                    no_node, Bearing::of(parent.pv.job));
   }
   told.close();
 }

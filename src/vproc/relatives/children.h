@@ -71,10 +71,11 @@ class Children {
   bool withholds_news(Resident& parent) const;
   void tell_of_child(Resident& parent, const SignalInfo& signal);
   void take(Resident& parent, const request::Report& report, NodeSet& unconfirmed);
-  void answer(JobId job, ReturnAddress back, const request::Answer& answer, Urgency urgency,
-              const NodeSet& unconfirmed);
+  void answer(ReturnAddress back, const request::Answer& answer, Urgency urgency, const NodeSet& unconfirmed);
   void regroup(Resident& parent, Entry& entry, const request::Report& report);
   void record(Resident& parent, Entry& entry, Status news);
+  void note_loss(Resident& parent, const Child& child);
+  void tell_collected(Resident& parent, const Child& child);
   void withdraw_deposits(const Resident& parent, Pid child);
   void check_deposit(const Resident& subreaper, Pid child);
   void offer_deposit(Pid subreaper, Pid child, std::size_t heir, ViewNumber view,

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
+#include "vproc/process/lost_needs.h"
 #include "vproc/process/orphan_count.h"
 
 namespace vproc {
@@ -29,27 +30,6 @@ bool was_disturbed(const Resident& process) {
 bool was_overtaken(const Resident& process, Status end) {
   return process.state.death() == Status::killed(SIGKILL) && end.kind == Status::Kind::killed &&
          (process.pending() & bit_of(end.code)) != 0;
-}
-
-// A lost child seems to have died of SIGKILL, which a wrapper such as `timeout` passes on by raising it.
-bool has_raised_sigkill(const Resident& process) {
-  return process.was_killed_by_process && !process.pv.was_told_to_end;
-}
-
-// One that is killed has been given up by whoever did that, together with its needs.
-Loss loss_passed_on_by(const Resident& process) {
-  const Status death = *process.state.death();
-  if (death == Status::killed(SIGKILL) && has_raised_sigkill(process)) return process.pv.heard_loss;
-  return death == Status::exited(0) || death.kind == Status::Kind::killed ? Loss::none
-                                                                          : process.pv.heard_loss;
-}
-
-bool leaves_loss_unheard(const Resident& process) {
-  if (process.is_tenant() || Kernel::is_interrupted(process)) return false;
-  if (process.is_orphan() && loss_passed_on_by(process) != Loss::none) return true;
-  const auto tells_of_loss = [](const ChildTable::Entry& entry) { return entry.child.loss() != Loss::none; };
-  return process.children && !process.has_subreapers() && process.state.death() == Status::exited(0) &&
-         std::ranges::any_of(process.children->entries(), tells_of_loss);
 }
 
 // What finds no heir on this node goes to the parent, with the report.
@@ -119,7 +99,7 @@ void Exits::finish(Resident& process) {
   const std::optional<Status> end = process.pproc->real_end();
   if (end && (process.was_killed_by_process || was_overtaken(process, *end)))
     process.state.correct_death(*end);
-  if (leaves_loss_unheard(process)) job_notices_.add_for(process, {std::string(need_lost_unheard)});
+  if (ends_as_lost_need(process)) job_notices_.add_for(process, {std::string(need_lost)});
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
   if (!may_leave_things(process) || hooks_.ties == nullptr) {
@@ -132,7 +112,9 @@ void Exits::finish(Resident& process) {
     const auto waiting = bequeathing_.find(pid);
     if (waiting == bequeathing_.end()) return;
     waiting->second.is_settled = true;
-    if (Resident* ended = residents_.find(pid)) hurry(*ended);
+    hooks_.tied_process_ended(pid, [this, pid] {
+      if (Resident* ended = residents_.find(pid)) hurry(*ended);
+    });
   });
   resume(process);
 }
@@ -188,20 +170,24 @@ bool Exits::awaits_receipt(Resident& process) {
   using enum Undertaking::Stage;
   Undertaking* undertaking = process.undertaking();
   if (undertaking == nullptr || undertaking->stage == closed || !hooks_.record_end) return false;
-  const auto go_on = [this, pid = process.pv.pid](KernelHooks::Receipts receipts) {
+  const auto go_on = [this, pid = process.pv.pid](KernelHooks::Outcome outcome) {
     Resident* recorded = residents_.find(pid);
     if (recorded == nullptr || recorded->undertaking()->stage == closed) return;
     recorded->undertaking()->stage = open;
-    if (!receipts.empty()) recorded->undertaking()->shares.back().receipts = std::move(receipts);
+    if (outcome.lacks_output) {
+      recorded->state.correct_death(Status::exited(1));
+    } else if (!outcome.receipts.empty()) {
+      recorded->undertaking()->shares.back().receipts = std::move(outcome.receipts);
+    }
     scheduler_.wake(*recorded);
   };
   const Status death = *process.state.death();
   const bool was_cut_short = process.has_had_sigkill || undertaking->is_disturbed ||
-                             death == Status::evicted() || death == Status::timed_out() ||
+                             death.kind == Status::Kind::evicted || death == Status::timed_out() ||
                              death == Status::node_failure();
-  if (auto pledges = std::exchange(undertaking->pledges, {}); !pledges.empty() && !was_cut_short) {
+  if (auto pledges = std::exchange(undertaking->pledges, {}); !pledges.empty()) {
     undertaking->stage = being_recorded;
-    hooks_.record_end(process, death, std::move(pledges), go_on);
+    hooks_.record_end(process, death, was_cut_short, std::move(pledges), go_on);
   }
   undertaking->is_disturbed = was_disturbed(process);
   if (undertaking->stage == open) {
@@ -261,8 +247,8 @@ void Exits::announce(const Resident& process) {
     PROTOCOL_INVARIANT(pv.left_orphans || process.presence[Resident::in_job]->residents.size() == 1,
                        "job {} is said to end with its leader, but has other processes here", pv.job.number);
     if (hooks_.leader_exited)
-      hooks_.leader_exited(
-          {pv.job, *process.state.death(), !pv.left_orphans, process.job().uid, pv.was_told_to_end});
+      hooks_.leader_exited({pv.job, *process.state.death(), !pv.left_orphans, process.job().uid,
+                            pv.was_told_to_end, process.job().overlapped});
   } else if (pv.pid == leader_of(pv.sid) && hooks_.session_leader_exited) {
     hooks_.session_leader_exited(pv.sid);
   }
@@ -291,13 +277,12 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   request::Report report = parents_.describe(process);
   report.status = *process.state.death();
   report.left_orphans = pv.left_orphans;
-  report.passed_loss = loss_passed_on_by(process);
   if (const Undertaking* left = process.undertaking(); left != nullptr && !left->shares.empty())
     report.undertaking = *left;
   report.has_execed = pv.has_execed;
   report.regrouped_by = pv.regrouped_by;
   if (process.extras) {
-    report.usage = process.extras->usage;
+    if (process.extras->usage != Usage{}) report.usage = process.extras->usage;
     report.user = process.extras->user;
   }
   const InFlight::Token token = in_flight_.begin_exit(process);

@@ -1,5 +1,7 @@
 #include "vproc/reports/orphans.h"
 
+#include "vproc/process/lost_needs.h"
+
 namespace vproc {
 namespace {
 
@@ -39,9 +41,7 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
     }
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
-      if (entry.child.stands_for_need())
-        families_[pid].has_left_needs = parent.state.death() == Status::exited(0) && !parent.is_tenant() &&
-                                        !Kernel::is_interrupted(parent);
+      if (entry.child.stands_for_need()) families_[pid].has_left_needs = is_loss_final(parent);
       tell(pid, entry, parent.pv.job);
     } else if (has_subreapers) {
       const InFlight::Token token = in_flight_.begin_exit(entry.child, parent.pv.job);
@@ -84,7 +84,7 @@ void Orphans::tell(Pid parent, const ChildTable::Entry& entry, JobId job) {
     settle(parent, child.pid, Step::telling);
   };
   families_.at(parent).unsettled.at(child.pid).errand =
-      courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest());
+      courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest(), Bearing::of(job));
 }
 
 void Orphans::on_exit(Pid parent, const request::Report& exit, std::function<void()> passed_on) {

@@ -42,7 +42,7 @@ class Orphans {
     std::vector<Pid> subreapers;
     absl::btree_map<Pid, Unsettled> unsettled;
     std::function<void()> done;
-    bool has_left_needs = false;  // The parent has exited with 0, and was in no need itself.
+    bool has_left_needs = false;  // Whose loss would be final.
   };
 
   void tell(Pid parent, const ChildTable::Entry& entry, JobId job);

@@ -71,6 +71,7 @@ request::Report Parents::describe(Resident& child) const {
       pv.pid, ++pv.report_version, pv.pgid, pv.sid, {roster_.self(), child.moving_to}, pv.changes, state};
   if (is_held_back) --report.changes;
   report.has_execed = pv.has_execed;
+  report.is_collected = pv.is_change_collected;
   report.born = pv.born;
   report.has_had_sigkill = child.has_had_sigkill;
   report.leaves_its_room =
@@ -97,15 +98,17 @@ void Parents::report(Resident& child, std::function<void()> done) {
     if (done) done();
     return;
   }
-  courier_.send(parent, describe(child),
-                [this, parent, pid = child.pv.pid, view = roster_.view().number, done = std::move(done)](
-                    const request::Answer& answer, NodeId from) {
-                  const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
-                  if (info != nullptr) parent_links_.saw(parent, {from, view});
-                  if (Resident* process = residents_.find(pid))
-                    learn(*process, parent, info != nullptr ? *info : ParentInfo{});
-                  if (done) once_adopted(pid, done);
-                });
+  courier_.send(
+      parent, describe(child),
+      [this, parent, pid = child.pv.pid, view = roster_.view().number, done = std::move(done)](
+          const request::Answer& answer, NodeId from) {
+        const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
+        if (info != nullptr) parent_links_.saw(parent, {from, view});
+        if (Resident* process = residents_.find(pid))
+          learn(*process, parent, info != nullptr ? *info : ParentInfo{});
+        if (done) once_adopted(pid, done);
+      },
+      no_node, Bearing::of(child.pv.job));
 }
 
 void Parents::learn(Resident& child, Pid parent, const ParentInfo& news) {
@@ -227,8 +230,9 @@ void Parents::tell_of_subreaper(const Resident& parent, Pid subreaper, std::func
 
 void Parents::deposit(const Resident& child, const request::Report& report, ViewNumber seen_in,
                       std::function<void()> done) {
-  const Deposit deposit{report.pgid, report.sid,          report.status,        report.usage, report.user,
-                        report.born, child.pv.has_execed, succession_of(child), seen_in};
+  const Deposit deposit{report.pgid, report.sid,  report.status,       report.usage.or_blank(),
+                        report.user, report.born, child.pv.has_execed, succession_of(child),
+                        seen_in};
   entrust({report.child, deposit}, child.awaits_adoption ? 0 : 1, std::move(done));
 }
 
@@ -279,7 +283,7 @@ void Parents::renew_deposits(Resident& child, std::function<void()> done) {
 void Parents::announce(const Resident& parent) {
   if (!parent.children) return;
   for (const NodeId node : nodes_in(parent.children->nodes_of_living()))
-    post_.send(node, ParentMoved{parent.pv.pid});
+    post_.send(node, ParentMoved{parent.pv.pid}, Urgency::prompt, Bearing::none());
 }
 
 void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
@@ -292,7 +296,7 @@ void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
       tell_children(parent, info != nullptr ? *info : ParentInfo{});
     done(info != nullptr);
   };
-  courier_.send(parent, request::AskParent{}, heard);
+  courier_.send(parent, request::AskParent{}, heard, no_node, Bearing::none());
 }
 
 std::vector<Pid> Parents::succession_of(const Resident& child) {
@@ -326,10 +330,19 @@ void Parents::on_view(const ViewChange& change) {
   std::erase_if(unchecked_, [&](Pid parent) {
     const NodeId hint = parent_links_.node_of(parent);
     const bool likely_dead = change.has_died(hint) || !roster_.is_up(hint);
-    if (likely_dead) check_alive(parent);
+    if (likely_dead) check_after_loss(parent);
     return likely_dead || !parent_links_.has_child(parent, must_hear_of_parents_end);
   });
   if (!unchecked_.empty()) timer_.set_within(check_interval);
+}
+
+// One question serves for all the deaths that come while it waits, unless it finds the parent alive.
+void Parents::check_after_loss(Pid parent) {
+  if (!in_question_.insert(parent).second) return;
+  check_alive(parent, [this, parent, loss = roster_.last_loss()](bool is_alive) {
+    in_question_.erase(parent);
+    if (is_alive && loss != roster_.last_loss() && parent_links_.contains(parent)) check_after_loss(parent);
+  });
 }
 
 void Parents::check_some() {

@@ -83,6 +83,7 @@ class Parents {
   void entrust(request::Entrust news, std::size_t spared, std::function<void()> done);
   void withdraw_if_passed_over(Pid child, Pid keeper);
   void review_roles(Resident& child);
+  void check_after_loss(Pid parent);
   void check_some();
   void vouch(Incarnation tracker, const review::Vouch& request);
 
@@ -97,6 +98,7 @@ class Parents {
 
   absl::btree_map<Pid, std::vector<std::function<void()>>> waiting_;  // For the adoption of each child.
   std::vector<Pid> unchecked_;
+  std::set<Pid> in_question_;
   absl::btree_map<Pid, std::vector<std::function<void()>>> renewals_;  // Under way, and who awaits each.
   Timer timer_;
   const std::shared_ptr<std::multiset<Pid>> still_stopping_ = std::make_shared<std::multiset<Pid>>();

@@ -14,13 +14,21 @@ constexpr Duration hint_lifetime = 10s;
 constexpr int eager_bounces = 4;
 
 // Whether a second copy may be sent while the first is unanswered. A late move or setpgid would undo a later
-// one, and a late adoption or deposit would bring back a child that had been waited for.
+// one, and a late adoption or deposit would bring back a child that had been waited for. A second
+// requeue would end the attempt that the first has brought about.
 bool may_repeat(const request::Any& request) {
   return !std::holds_alternative<request::Move>(request) &&
          !std::holds_alternative<request::SetGroup>(request) &&
+         !std::holds_alternative<request::Requeue>(request) &&
          !std::holds_alternative<request::Adopt>(request) &&
          !std::holds_alternative<request::Entrust>(request) &&
          !std::holds_alternative<request::Offer>(request);
+}
+
+// A node that has died may have served it, and its need have moved away since.
+bool may_outlive_its_node(const request::Any& request) {
+  const auto* requeue = std::get_if<request::Requeue>(&request);
+  return requeue == nullptr || !requeue->order || requeue->order->kind != NeedOrder::Kind::requeue;
 }
 
 // Whether it is worth a broadcast. Children hear of their parent's moves, so if the parent's node is silent
@@ -42,7 +50,8 @@ Tracker::Asker asker_of(const request::Any& request, NodeId here) {
   const auto* look = std::get_if<request::Inspect>(&request);
   const bool is_users =
       look != nullptr ? !look->is_for_deposit : std::holds_alternative<request::Signal>(request);
-  return {.is_user = is_users};
+  return {.is_user = is_users,
+          .is_child = request::is_from_child(request) || std::holds_alternative<request::AskParent>(request)};
 }
 
 Duration doubled(Duration first, int times) { return first * (1 << std::min(times, 5)); }
@@ -93,7 +102,7 @@ Courier::Courier(const Roster& roster, Timers& timers, Post& post, Tracker& trac
       retry_timer_(timers, [this] { retry_due(); }),
       forget_timer_(timers, [this] { hints_ = {}; }) {
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
-    request_arrived(ask.target, ask.request, {from, ask.token});
+    request_arrived(ask.target, ask.request, {from, ask.token, bearing_of(ask.target)});
   });
   post.on<Answered>(
       [this](Incarnation from, const Answered& reply) { finish(reply.token, reply.answer, from.node); });
@@ -132,6 +141,12 @@ NodeId Courier::hint_for(Pid target) const {
   if (entry != nullptr && !entry->child.where.is_moving()) return entry->child.where.at.node;
   if (const auto hint = hints_.find(target.number); hint != hints_.end()) return hint->second;
   return entry != nullptr ? entry->child.where.likeliest() : parent_links_.node_of(target);
+}
+
+Bearing Courier::bearing_of(Pid target) const {
+  if (const Resident* process = residents_.find(target)) return Bearing::of(process->pv.job);
+  const auto* entry = child_tables_.find(target);
+  return entry != nullptr ? Bearing::of(entry->parent->pv.job) : Bearing{};
 }
 
 void Courier::remember(Pid process, NodeId node) {
@@ -218,8 +233,8 @@ void Courier::finish(std::uint64_t token, const request::Answer& answer, NodeId 
   errand.done(answer, from);
 }
 
-void Courier::answer(ReturnAddress to, const request::Answer& answer, Urgency urgency, Bearing bearing) {
-  post_.send(to.asker, Answered{to.token, answer}, urgency, bearing);
+void Courier::answer(ReturnAddress to, const request::Answer& answer, Urgency urgency) {
+  post_.send(to.asker, Answered{to.token, answer}, urgency, to.bearing);
 }
 
 std::function<void(std::optional<MoveResult>)> Courier::answerer(ReturnAddress to) {
@@ -231,7 +246,7 @@ std::function<void(std::optional<MoveResult>)> Courier::answerer(ReturnAddress t
 }
 
 void Courier::bounce(ReturnAddress to, NodeId hint, Urgency urgency) {
-  post_.send(to.asker, NotHere{to.token, hint}, urgency);
+  post_.send(to.asker, NotHere{to.token, hint}, urgency, Bearing::none());
 }
 
 void Courier::on(Incarnation from, const NotHere& reply) {
@@ -252,7 +267,8 @@ void Courier::on(Incarnation from, const NotHere& reply) {
 
 void Courier::on(Incarnation from, const Locate& query) {
   tracker_.locate(Scope::of(query.target), query.view, query.asker, [=, this](Tracker::Location found) {
-    post_.send(from, Located{query.token, found.id, std::move(found.nodes)});
+    post_.send(from, Located{query.token, found.id, std::move(found.nodes)}, Urgency::prompt,
+               Bearing::none());
   });
 }
 
@@ -271,18 +287,29 @@ void Courier::on(const Located& reply) {
   if (roster_.is_up(node)) dispatch(reply.token, errand, node);
 }
 
-// The tracker may have changed, and drops the questions that it had put off.
+// The tracker may have changed, and drops the users' questions that it had put off.
 void Courier::on_view(const ViewChange& change) {
+  const ViewNumber seen = std::exchange(last_view_, roster_.view().number);
+  std::vector<std::uint64_t> in_doubt;
   for (auto& [token, errand] : errands_) {
     auto& asked = errand.asked;
     const auto* const dead =
         std::remove_if(asked.begin(), asked.end(), [&](NodeId n) { return change.has_died(n); });
+    if (dead != asked.end() && !may_outlive_its_node(errand.request)) {
+      in_doubt.push_back(token);
+      continue;
+    }
     if (dead != asked.end()) RARE("request outlives the node it was sent to");
     asked.erase(dead, asked.end());
     if (!asked.empty() && !errand.locating) continue;
+    if (errand.locating && !asker_of(errand.request, roster_.here()).is_user &&
+        tracker_.term_of(errand.target.origin()) <= seen)
+      continue;
     errand.silences = 0;
     locate(token, errand);
   }
+  for (const std::uint64_t token : in_doubt)
+    finish(token, {Error::outcome_unknown, "a node has failed, and it may have been requeued"}, no_node);
 }
 
 }  // namespace vproc

@@ -26,6 +26,7 @@ namespace vproc {
 struct ReturnAddress {
   Incarnation asker;
   std::uint64_t token = 0;
+  Bearing bearing;  // Of the answer.
 };
 
 class Courier {
@@ -41,8 +42,7 @@ class Courier {
   // Its `done` will not run, though a copy that has left may still be served.
   void give_up(std::uint64_t errand) { errands_.erase(errand); }
 
-  void answer(ReturnAddress to, const request::Answer& answer, Urgency urgency = Urgency::prompt,
-              Bearing bearing = {});
+  void answer(ReturnAddress to, const request::Answer& answer, Urgency urgency = Urgency::prompt);
   // "Not here", or with no hint also "not now". The asker tries again.
   void bounce(ReturnAddress to, NodeId hint = no_node, Urgency urgency = Urgency::prompt);
   // Gives a function that answers with its argument, or bounces if that is empty.
@@ -82,6 +82,7 @@ class Courier {
     bool locating = false;
   };
 
+  Bearing bearing_of(Pid target) const;
   void dispatch(std::uint64_t token, Errand& errand, NodeId node);
   void locate(std::uint64_t token, Errand& errand);
   void retry_in(Errand& errand, Duration delay);
@@ -101,6 +102,7 @@ class Courier {
   Seeker& seeker_;
   absl::btree_map<std::uint64_t, Errand> errands_;
   std::uint64_t next_token_ = 0;
+  ViewNumber last_view_ = 0;
   absl::flat_hash_map<std::uint32_t, NodeId> hints_;
   Timer retry_timer_, forget_timer_;
 };

@@ -21,16 +21,16 @@ struct Report {
   bool left_orphans = false;
   bool has_execed = false;
   std::uint64_t regrouped_by = 0;
-  Usage usage;
+  Box<Usage> usage;             // A shell has none.
   Marks group_marks;            // While it changes group: its parent may fork into the new one.
   std::optional<UserIds> user;  // At its exit, if they are not the job's.
   Duration born{};
   bool leaves_its_room = false;  // It is a need whose command has begun, and is about to move.
+  bool is_collected = false;     // Its last change, by a former parent.
   bool shares_stop = false;      // See Waited.
   Box<Undertaking> undertaking;  // At its exit, if it has found no heir on its own node.
   bool is_need = false;  // It is the command of a need that is in no other, or is on its way to begin that.
-  bool has_had_sigkill = false;   // So `wait` is to return nothing more of it but its end.
-  Loss passed_loss = Loss::none;  // It has failed after hearing of that.
+  bool has_had_sigkill = false;  // So `wait` is to return nothing more of it but its end.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.
@@ -44,6 +44,7 @@ struct Signal {
   RequestId id;
   SignalInfo info;
   bool interrupt = false;
+  JobId senders_job;  // See Kill.
 };
 
 // The sender has changed group or session, or with init's PID, has exited.
@@ -77,6 +78,11 @@ struct Withdraw {
   bool may_be_adopted = false;  // So a former parent may yet take it for lost, and hand it over.
 };
 
+// Its parent has collected that stop or continuation, of which a subreaper is then not to be told.
+struct Collected {
+  std::uint32_t changes = 0;
+};
+
 // An ancestor has become a subreaper.
 struct NewSubreaper {
   Pid parent;  // When it sent this.
@@ -91,11 +97,14 @@ struct Move {
   MovePurpose purpose = MovePurpose::asked;
   ViewNumber since =
       0;  // If not 0, only that incarnation of the node will do: its successor has no room booked.
+  bool is_by_hand = false;   // For a `need --retry`, it then means the attempt.
+  bool is_to_thing = false;  // See Kernel::send_to_thing.
 };
 
 // See RoomKeeper::requeue.
 struct Requeue {
   Uid caller{};
+  Box<NeedOrder> order;
 };
 
 struct SetGroup {
@@ -118,7 +127,7 @@ struct CallReturns {
 };
 
 using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskParent, CallReturns, Exited,
-                         Bequest, Adopt, NewSubreaper, Entrust, Withdraw, Offer, Requeue>;
+                         Bequest, Adopt, NewSubreaper, Entrust, Withdraw, Offer, Requeue, Collected>;
 
 inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);

@@ -29,7 +29,7 @@ struct Seeker::Found {
 
 Seeker::Seeker(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
                const Tracker& tracker, const Presences& presences, const Residents& residents,
-               const ChildTables& child_tables)
+               const ChildTables& child_tables, Broadcasts& broadcasts)
     : roster_(roster),
       timers_(timers),
       post_(post),
@@ -38,6 +38,7 @@ Seeker::Seeker(const Roster& roster, Timers& timers, Post& post, const KernelOpt
       presences_(presences),
       residents_(residents),
       child_tables_(child_tables),
+      broadcasts_(broadcasts),
       ration_(timers, allowance),
       timer_(timers, [this] { broadcast(); }) {
   post.on<Seek>([this](Incarnation, const Seek& seek) { on(seek); });
@@ -58,6 +59,11 @@ void Seeker::seek(Scope scope, unsigned before) {
 }
 
 void Seeker::broadcast() {
+  // Those who still want an answer will seek again.
+  const auto may_seek = [this](Scope scope) {
+    return broadcasts_.may_go_round(tracker_.tracker_of(scope.id.origin()));
+  };
+  if (std::ranges::none_of(wanted_, may_seek)) return wanted_.clear();
   quiet_until_ = timers_.now() + least_gap;
   ration_.spend(price());
   Seek seek{roster_.self(), ++last_broadcast_, {wanted_.begin(), wanted_.end()}};
@@ -73,13 +79,14 @@ void Seeker::broadcast() {
     const NodeId via = trusted == branch.nodes.end() ? branch.via : *trusted;
     std::erase(branch.nodes, via);
     seek.relay_to = std::move(branch.nodes);
-    post_.send(via, seek);
+    post_.send(via, seek, Urgency::prompt, Bearing::none());
   }
 }
 
 void Seeker::on(const Seek& seek) {
   const Seek onward{seek.asker, seek.broadcast, seek.scopes};
-  for (const NodeId node : seek.relay_to) post_.send(node, onward);
+  for (const NodeId node : seek.relay_to) post_.send(node, onward, Urgency::prompt, Bearing::none());
+  broadcasts_.note_one();
 
   Found here{seek.broadcast};
   for (const Scope scope : seek.scopes) {
@@ -91,7 +98,7 @@ void Seeker::on(const Seek& seek) {
       here.scopes.push_back(Scope::of(entry->child.pid));
     }
   }
-  if (!here.scopes.empty()) post_.send(seek.asker, here);
+  if (!here.scopes.empty()) post_.send(seek.asker, here, Urgency::prompt, Bearing::none());
 }
 
 }  // namespace vproc

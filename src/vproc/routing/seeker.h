@@ -12,6 +12,7 @@
 #include "vproc/process/child_tables.h"
 #include "vproc/process/presences.h"
 #include "vproc/process/residents.h"
+#include "vproc/routing/broadcasts.h"
 #include "vproc/tracking/tracker.h"
 #include "vproc/types.h"
 
@@ -23,7 +24,7 @@ class Seeker {
 
   Seeker(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
          const Tracker& tracker, const Presences& presences, const Residents& residents,
-         const ChildTables& child_tables);
+         const ChildTables& child_tables, Broadcasts& broadcasts);
 
   // Seeks made close together share one broadcast. The more often a caller has asked `before`, the fewer of
   // its calls are heeded, and none are if many broadcasts have lately been in vain.
@@ -47,6 +48,7 @@ class Seeker {
   const Presences& presences_;
   const Residents& residents_;
   const ChildTables& child_tables_;
+  Broadcasts& broadcasts_;
   absl::btree_set<Scope> wanted_;
   Broadcast last_broadcast_ = 0, last_fruitful_ = 0;
   Ration ration_;

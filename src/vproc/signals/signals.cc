@@ -48,12 +48,13 @@ bool may_reach_parent(const Pvproc& pv, SignalInfo::Audience audience) {
 }  // namespace
 
 Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks& hooks, Scheduler& scheduler,
-                 const Residents& residents, Exits& exits, Stops& stops)
+                 const Residents& residents, JobNotices& job_notices, Exits& exits, Stops& stops)
     : timers_(timers),
       options_(options),
       hooks_(hooks),
       scheduler_(scheduler),
       residents_(residents),
+      job_notices_(job_notices),
       exits_(exits),
       stops_(stops),
       timer_(timers,
@@ -87,8 +88,9 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
             target.pv.pid.number);
   info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
   info.is_interrupt = interrupt;
-  if (info.sender != 0 && !info.child) signalled_by_process();
   if (hooks_.signalled) hooks_.signalled(target, info);
+  if (info.is_from_operator && info.uid != target.job().uid)
+    job_notices_.add_for(target, notice_of_operators_signal(info.uid, info.signal));
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
   if (target.state.has_died()) return;
   if ((bit_of(info.signal) & orders_to_end & ~target.pv.ignored) != 0 &&
@@ -148,7 +150,7 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
     if (would_ignore(target, info.signal)) return false;
     const bool fatal =
         (left_to_host(target) & bit) == 0 && default_action(info.signal) == DefaultAction::terminate;
-    if (fatal && pv.stopped_by == 0 && target.unblocked_pending() == 0 &&
+    if (fatal && pv.stopped_by == 0 && target.unblocked_pending() == 0 && !target.is_in_lot() &&
         !target.pproc->is_handling_signals()) {
       exits_.begin(target, Status::killed(info.signal));
       return false;
@@ -231,6 +233,8 @@ void Signals::take_default_actions(Resident& process) {
       return;
     } else if (default_action(signal) == DefaultAction::stop) {
       stops_.begin(process, signal);
+    } else if (process.is_in_lot()) {
+      return;  // The rest of its need must not end with it: see room/parking_lot.h.
     } else {
       exits_.begin(process, Status::killed(signal));
     }

@@ -6,6 +6,7 @@
 #include "base/event.h"
 #include "base/timers.h"
 #include "vproc/kernel.h"
+#include "vproc/process/job_notices.h"
 #include "vproc/process/resident.h"
 #include "vproc/process/residents.h"
 #include "vproc/process/scheduler.h"
@@ -17,7 +18,7 @@ namespace vproc {
 class Signals {
  public:
   Signals(Timers& timers, const KernelOptions& options, const KernelHooks& hooks, Scheduler& scheduler,
-          const Residents& residents, Exits& exits, Stops& stops);
+          const Residents& residents, JobNotices& job_notices, Exits& exits, Stops& stops);
 
   // Whether its queue can take the signal. Ask only if the sender can be told that it cannot.
   bool has_room(const Resident& target, int signal, bool interrupt = false) const;
@@ -31,7 +32,6 @@ class Signals {
   void set_blocked(Resident& process, SignalMask mask);
   void take_default_actions(Resident& process);
 
-  Event<> signalled_by_process;  // A signal that a process sent has reached one here.
   Event<Resident&> interrupted;  // Ctrl-C, or the like, is in its queue.
 
  private:
@@ -44,6 +44,7 @@ class Signals {
   const KernelHooks& hooks_;
   Scheduler& scheduler_;
   const Residents& residents_;
+  JobNotices& job_notices_;
   Exits& exits_;
   Stops& stops_;
 

@@ -10,6 +10,7 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 void count_change(const KernelHooks& hooks, Resident& process) {
   Pvproc& pv = process.pv;
   ++pv.changes;
+  pv.is_change_collected = false;
   if (pv.pid == leader_of(pv.job) && hooks.leader_changed)
     hooks.leader_changed(process.job(), pv.changes, pv.stopped_by != 0);
 }

@@ -22,7 +22,8 @@ Claims::Claims(const Roster& roster, Post& post, Barrier& barrier, Tracker& trac
     : roster_(roster), post_(post), tracker_(tracker) {
   post.on<Confirm>([this](Incarnation from, const Confirm& request) {
     // A tracker whose term began after the request has dropped the claims. The claimant will repeat them.
-    if (request.view >= tracker_.term_of(request.origin)) post_.send(from, Confirmed{request});
+    if (request.view >= tracker_.term_of(request.origin))
+      post_.send(from, Confirmed{request}, Urgency::prompt, Bearing::of_ids_from(request.origin));
   });
   post.on<Confirmed>([this](Incarnation, const Confirmed& reply) {
     const auto& [origin, sequence, view] = reply.request;

@@ -29,6 +29,7 @@ class Claims {
   // Stands for all claims made so far on IDs of this origin.
   using Sequence = std::uint64_t;
   Sequence sequence(NodeId origin) const;
+  Sequence count_one(NodeId origin) { return ++accounts_[origin].claimed; }  // That another part has sent.
   bool is_confirmed(NodeId origin, Sequence sequence) const;
   // Calls `done`, perhaps at once, when the trackers of these origins have all the claims made so far.
   void confirm(const NodeSet& origins, std::function<void()> done);

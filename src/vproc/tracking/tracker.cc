@@ -22,47 +22,97 @@ std::uint64_t mix(std::uint64_t x) {
   return x ^ x >> 32;
 }
 
+std::uint64_t rank_as_surrogate(NodeId origin, NodeId node) {
+  return mix(std::uint64_t{number_of(origin)} << 16 | number_of(node));
+}
+
 }  // namespace
 
 Tracker::Tracker(const Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::uint32_t serials,
                  std::uint64_t serial_offset)
     : roster_(roster),
       barrier_(barrier),
+      named_nodes_(barrier.musters(), [this] { reconsider_timer_.set_within(0ms); }),
       reconsider_timer_(timers, [this] { reconsider(); }),
       serials_(serials),
       // Each incarnation starts elsewhere, so that a PID that a user remembers is not soon someone else's.
       // Views are numbered alike in every cluster, so the offset must do that for a cluster's successor.
       next_serial_(static_cast<std::uint32_t>((mix(roster.self().since) + serial_offset) % serials)) {
   post.on<ClaimChange>([this](Incarnation from, const ClaimChange& change) {
-    const NodeId origin = change.claim.id.origin();
-    if (tracker_of(origin) != roster_.here() || change.view < tenure_of(origin).since) {
-      RARE("claim for an earlier tracker");
-      return;
-    }
-    apply(from.node, change);
+    if (is_for_our_term(change.claim.id.origin(), change.view)) apply(from.node, change);
   });
+  post.on<HandOff>([this](Incarnation from, const HandOff& hand_off) { apply(from.node, hand_off); });
+}
+
+bool Tracker::is_for_our_term(NodeId origin, ViewNumber sent_in) {
+  if (tracker_of(origin) == roster_.here() && sent_in >= tenure_of(origin).since) return true;
+  RARE("claim for an earlier tracker");
+  return false;
+}
+
+void Tracker::apply(NodeId holder, const HandOff& hand_off) {
+  if (is_for_our_term(hand_off.origin, hand_off.view)) named_nodes_.apply(holder, hand_off);
 }
 
 NodeId Tracker::tracker_of(NodeId origin) const {
-  if (roster_.is_up(origin)) return origin;
-  const auto [known, fresh] = surrogates_.try_emplace(origin);
-  if (fresh) known->second = choose_surrogate(roster_.view(), origin);
-  return known->second;
+  return roster_.is_up(origin) ? origin : surrogate_of(origin).node;
+}
+
+// Nodes may skip views, so a term has to follow from one view alone. The choice can have been another only
+// while the origin, the surrogate or a node that outranks it was not as it is now.
+const Tracker::Surrogate& Tracker::surrogate_of(NodeId origin) const {
+  const auto [known, is_new] = surrogates_.try_emplace(origin);
+  Surrogate& surrogate = known->second;
+  if (!is_new) return surrogate;
+  const std::vector<ViewNumber>& changed_in = roster_.changed_in();
+  const auto note_change = [&](NodeId node) {
+    if (number_of(node) < changed_in.size())
+      surrogate.term = std::max(surrogate.term, changed_in[number_of(node)]);
+  };
+  // One pass over numbers, since every node does this for each origin of a lost rack.
+  std::uint64_t best = 0;
+  absl::InlinedVector<NodeId, 32> contenders;
+  for (std::size_t number = 1; number < changed_in.size(); ++number) {
+    const auto node = static_cast<NodeId>(number);
+    const std::uint64_t rank = rank_as_surrogate(origin, node);
+    if (rank < best) continue;
+    contenders.push_back(node);
+    if (!roster_.is_open(node)) continue;
+    surrogate.node = node;
+    best = rank;
+  }
+  if (surrogate.node == no_node)
+    return surrogate = {choose_surrogate(roster_.view(), origin), roster_.view().number};
+  note_change(origin);
+  for (const NodeId node : contenders) {
+    if (rank_as_surrogate(origin, node) >= best) note_change(node);
+  }
+  return surrogate;
+}
+
+void Tracker::forget_surrogates(const NodeSet& amended) {
+  const std::vector<NodeId> nodes = nodes_in(amended);
+  absl::erase_if(surrogates_, [&](const auto& entry) {
+    const NodeId origin = entry.first;
+    const std::uint64_t rank = rank_as_surrogate(origin, entry.second.node);
+    return !roster_.is_open(entry.second.node) || std::ranges::any_of(nodes, [&](NodeId node) {
+      return node == origin || rank_as_surrogate(origin, node) >= rank;
+    });
+  });
 }
 
 // Rendezvous hashing, so that the origins of a lost machine spread over the survivors.
 NodeId Tracker::choose_surrogate(const View& view, NodeId origin) {
   const auto score = [&](const Member& member) {
-    return std::pair(member.is_open(), mix(std::uint64_t{number_of(origin)} << 16 | number_of(member.node)));
+    return std::pair(member.is_open(), rank_as_surrogate(origin, member.node));
   };
   const auto& members = view.members;
   return members.empty() ? no_node : std::ranges::max_element(members, {}, score)->node;
 }
 
-// Nodes may skip views, so a term has to follow from one view alone. A surrogate's is therefore the view.
 ViewNumber Tracker::term_of(NodeId origin) const {
   const Member* member = roster_.find(origin);
-  return member != nullptr ? member->since : roster_.view().number;
+  return member != nullptr ? member->since : surrogate_of(origin).term;
 }
 
 // While half are free, anybody may have one. After that a user has less than nine times as many as are free.
@@ -189,20 +239,22 @@ std::optional<Tracker::Location> Tracker::find(Scope scope, Asker asker) const {
 
 void Tracker::locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer) {
   if (auto found = find(scope, asker)) return answer(std::move(*found));
-  if (view != roster_.view().number) return;
+  if (view < (asker.is_user ? roster_.view().number : term_of(scope.id.origin()))) return;
   const auto ask_again = [=, this] { locate(scope, view, asker, answer); };
   ViewNumber verdict = 0;
   for (const Role role : {Role::host, Role::deposit, Role::parent})
     verdict = std::max(verdict, haunted_in({scope.id, role}));
-  if (!is_sure(scope.id.origin(), verdict)) return defer(ask_again);
+  if (!is_sure(scope.id.origin(), asker.is_child ? Witnesses::the_named : Witnesses::everybody, verdict))
+    return defer(asker.is_user ? deferred_ : deferred_for_term_, ask_again);
   if (asker.is_user && find_deposit(scope.id)) return when_adopted(view, scope.id, ask_again);
   answer(Location{{scope.id.number, never_born}});
 }
 
 void Tracker::when_mustered(ViewNumber view, Claim claim, ViewNumber up_to, std::function<void()> answer) {
   if (view != roster_.view().number) return;
-  if (is_sure(claim.id.origin(), std::min(up_to, haunted_in(claim)))) return answer();
-  defer([=, this, answer = std::move(answer)] { when_mustered(view, claim, up_to, answer); });
+  if (is_sure(claim.id.origin(), witnesses_of(claim.role), std::min(up_to, haunted_in(claim))))
+    return answer();
+  defer(deferred_, [=, this, answer = std::move(answer)] { when_mustered(view, claim, up_to, answer); });
 }
 
 void Tracker::when_adopted(ViewNumber view, Pid id, std::function<void()> answer) {
@@ -219,18 +271,27 @@ std::optional<Pid> Tracker::find_deposit(Pid id) const {
   return std::nullopt;
 }
 
-// Whether the origin's table is built and that muster is over. If not, this sees to it.
-bool Tracker::is_sure(NodeId origin, ViewNumber muster) {
+bool Tracker::have_answered(Witnesses witnesses, ViewNumber verdict) const {
+  return witnesses == Witnesses::the_named ? named_nodes_.have_answered(verdict)
+                                           : barrier_.musters().is_over(verdict);
+}
+
+// Whether the origin's table is built and those have answered. If not, this sees to it.
+bool Tracker::is_sure(NodeId origin, Witnesses witnesses, ViewNumber verdict) {
   rebuild(origin);
   lay_ghosts();
-  if (barrier_.musters().is_over(muster)) return tenure_of(origin).table == Tenure::Table::built;
-  await_muster(muster);
+  if (have_answered(witnesses, verdict)) return tenure_of(origin).table == Tenure::Table::built;
+  if (witnesses == Witnesses::the_named) {
+    named_nodes_.call(verdict);
+  } else {
+    await_muster(verdict);
+  }
   return false;
 }
 
-void Tracker::defer(std::function<void()> question) {
+void Tracker::defer(Questions& questions, std::function<void()> question) {
   RARE("tracker waits for a muster");
-  deferred_.push_back(std::move(question));
+  questions.push_back(std::move(question));
 }
 
 void Tracker::await_muster(ViewNumber view) {
@@ -249,6 +310,7 @@ void Tracker::reconsider() {
     recovered();
   }
   for (const auto& ask_again : std::exchange(deferred_, {})) ask_again();
+  for (const auto& ask_again : std::exchange(deferred_for_term_, {})) ask_again();
 }
 
 Tracker::Tenure& Tracker::tenure_of(NodeId origin) {
@@ -280,9 +342,10 @@ void Tracker::haunt(const Claim& claim, ViewNumber verdict) {
   if (barrier_.musters().is_over(verdict)) return;
   records_[claim.id].insert({claim.role, no_node});
   ViewNumber& latest = ghosts_[claim];
-  ghosts_by_verdict_.erase({latest, claim});
+  auto& by_verdict = ghosts_by_verdict_.at(static_cast<std::size_t>(witnesses_of(claim.role)));
+  by_verdict.erase({latest, claim});
   latest = std::max(latest, verdict);
-  ghosts_by_verdict_.insert({latest, claim});
+  by_verdict.insert({latest, claim});
 }
 
 // Somebody is always waiting for a job to end.
@@ -290,28 +353,37 @@ void Tracker::muster_if_deserted(const Claim& claim) {
   if (claim.role != Role::job || !ghosts_.contains(claim)) return;
   const auto& all = records_.at(claim.id).holders;
   const auto* const next = std::upper_bound(all.begin(), all.end(), Holder{claim.role, no_node});
-  if (next == all.end() || next->role != claim.role) await_muster(ghosts_.at(claim));
+  if (next == all.end() || next->role != claim.role) named_nodes_.call(ghosts_.at(claim));
 }
 
 void Tracker::lay_ghosts() {
-  while (!ghosts_by_verdict_.empty() && barrier_.musters().is_over(ghosts_by_verdict_.begin()->first)) {
-    const Claim claim = ghosts_by_verdict_.extract(ghosts_by_verdict_.begin()).value().second;
-    ghosts_.erase(claim);
-    drop(no_node, claim);
+  for (const Witnesses witnesses : {Witnesses::everybody, Witnesses::the_named}) {
+    auto& by_verdict = ghosts_by_verdict_.at(static_cast<std::size_t>(witnesses));
+    while (!by_verdict.empty() && have_answered(witnesses, by_verdict.begin()->first)) {
+      const Claim claim = by_verdict.extract(by_verdict.begin()).value().second;
+      ghosts_.erase(claim);
+      drop(no_node, claim);
+    }
   }
 }
 
 void Tracker::on_view(const ViewChange& change) {
-  surrogates_.clear();
+  forget_surrogates(change.amended);
   deferred_.clear();
+  if (!deferred_for_term_.empty()) reconsider_timer_.set_within(0ms);
   awaiting_adoption_.clear();
-  const bool has_skipped = std::exchange(last_view_, roster_.view().number) + 1 != roster_.view().number;
+  const ViewNumber seen = std::exchange(last_view_, roster_.view().number);
+  const bool has_skipped = seen + 1 != roster_.view().number;
   absl::erase_if(tenures_, [&](const auto& entry) {
-    return entry.first != roster_.here() && (has_skipped || tracker_of(entry.first) != roster_.here());
+    const NodeId origin = entry.first;
+    return origin != roster_.here() &&
+           (tracker_of(origin) != roster_.here() || (has_skipped && term_of(origin) > seen));
   });
-  absl::erase_if(records_, [&](const auto& record) {
-    return record.first.origin() != roster_.here() && !tenures_.contains(record.first.origin());
-  });
+  const auto is_tracked = [this](NodeId origin) {
+    return origin == roster_.here() || tenures_.contains(origin);
+  };
+  absl::erase_if(records_, [&](const auto& record) { return !is_tracked(record.first.origin()); });
+  named_nodes_.on_view(roster_.view().number, change.died, is_tracked);
   if (change.died.none()) return;
   std::vector<std::pair<NodeId, Claim>> dead;
   for (const auto& [id, record] : records_) {

@@ -5,13 +5,15 @@
 //
 // Nothing leaves a node before the tracker has that node's claim, and the node keeps it until the tracker has
 // the next one's. So only a node that has died can have hidden something. Its claim stays, as a *ghost*,
-// until the muster for its verdict is over. An ID with neither claim nor ghost is absent.
+// until the muster for its verdict is over, or for a job, until the nodes that it had named have answered. An
+// ID with neither claim nor ghost is absent.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -20,6 +22,7 @@
 #include "base/timers.h"
 #include "link/barrier.h"
 #include "vproc/tracking/claim.h"
+#include "vproc/tracking/named_nodes.h"
 
 namespace vproc {
 
@@ -42,6 +45,7 @@ class Tracker {
   std::uint32_t pids_left_for(Uid user) const;  // By that rule.
 
   void apply(NodeId from, const ClaimChange& change);
+  void apply(NodeId holder, const HandOff& hand_off);
 
   // The ID with its birth filled in, if some node or ghost claims it in this role.
   std::optional<Pid> resolve(Pid id, Role role) const;
@@ -53,11 +57,14 @@ class Tracker {
     std::vector<NodeId> nodes;
   };
   // Calls `answer` at once if it is found. If not, once that is certain, in `view`; its birth is then
-  // `never_born`. A user's question also waits for the subreapers that may adopt what a node failure has left
+  // `never_born`. Only a user's question ends with its view: any other stands for the rest of the term.
+  // A user's question also waits for the subreapers that may adopt what a node failure has left
   // with nobody. The questions by which they find out must not. A parent that is ending is not told of its
-  // own node's claim as a parent, which would keep a lost child in being.
+  // own node's claim as a parent, which would keep a lost child in being. A child needs to know only that its
+  // parent runs nowhere.
   struct Asker {
     bool is_user = false;
+    bool is_child = false;
     NodeId ending_parent = no_node;
   };
   void locate(Scope scope, ViewNumber view, Asker asker, const std::function<void(Location)>& answer);
@@ -68,7 +75,7 @@ class Tracker {
   void when_adopted(ViewNumber view, Pid id, std::function<void()> answer);
   // The latest verdict among the claim's ghosts, or 0 if it has none.
   ViewNumber haunted_in(Claim claim) const;
-  // The first of the views, none of them skipped, in which this node has tracked the origin.
+  // A view since which this node has tracked the origin. It stays the same for as long as the table does.
   ViewNumber tracked_since(NodeId origin) { return tenure_of(origin).since; }
 
   Event<const Claim&, NodeId> claimed;  // A node has made a claim on a group, session or job.
@@ -76,7 +83,8 @@ class Tracker {
   Event<> recovered;                    // This node may give out PIDs from now on.
 
   std::size_t size() const {
-    return records_.size() + deferred_.size() + ghosts_.size() + awaiting_adoption_.size();
+    return records_.size() + deferred_.size() + deferred_for_term_.size() + ghosts_.size() +
+           awaiting_adoption_.size() + named_nodes_.size();
   }
 
   void on_view(const ViewChange& change);
@@ -103,10 +111,25 @@ class Tracker {
     Table table = Table::partial;
   };
 
+  struct Surrogate {
+    NodeId node = no_node;
+    ViewNumber term = 0;
+  };
+
+  const Surrogate& surrogate_of(NodeId origin) const;
+  void forget_surrogates(const NodeSet& amended);
   Tenure& tenure_of(NodeId origin);
   void rebuild(NodeId origin);
-  bool is_sure(NodeId origin, ViewNumber muster);
-  void defer(std::function<void()> question);
+  // Who must have answered after a verdict.
+  enum class Witnesses : std::uint8_t { everybody, the_named };
+  static Witnesses witnesses_of(Role role) {
+    return role == Role::job ? Witnesses::the_named : Witnesses::everybody;
+  }
+  bool have_answered(Witnesses witnesses, ViewNumber verdict) const;
+  bool is_for_our_term(NodeId origin, ViewNumber sent_in);
+  bool is_sure(NodeId origin, Witnesses witnesses, ViewNumber verdict);
+  using Questions = std::vector<std::function<void()>>;
+  static void defer(Questions& questions, std::function<void()> question);
   void await_muster(ViewNumber view);
   void reconsider();
   void add(NodeId from, const Claim& claim);
@@ -120,13 +143,14 @@ class Tracker {
   const Roster& roster_;
   Barrier& barrier_;
   absl::btree_map<Pid, Record> records_;
-  mutable absl::flat_hash_map<NodeId, NodeId> surrogates_;  // For this view.
-  std::vector<std::function<void()>> deferred_;
+  mutable absl::flat_hash_map<NodeId, Surrogate> surrogates_;  // By origin.
+  Questions deferred_, deferred_for_term_;
   absl::btree_map<Pid, std::vector<std::function<void()>>> awaiting_adoption_;
   absl::btree_map<NodeId, Tenure> tenures_;  // Each is made when it is first needed.
   ViewNumber last_view_ = 0;
   absl::btree_map<Claim, ViewNumber> ghosts_;  // With the latest verdict that each stands for.
-  absl::btree_set<std::pair<ViewNumber, Claim>> ghosts_by_verdict_;
+  std::array<absl::btree_set<std::pair<ViewNumber, Claim>>, 2> ghosts_by_verdict_;  // By their Witnesses.
+  NamedNodes named_nodes_;
   absl::btree_set<ViewNumber> awaited_musters_;
   Timer reconsider_timer_;
   std::pair<Pid, Uid> unclaimed_;  // The latest allocation.

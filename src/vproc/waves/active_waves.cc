@@ -31,7 +31,7 @@ bool owns_job(const SignalInfo& sender, const Presence& presence) {
 struct ActiveWaves::Learn {
   static constexpr std::string_view name = "Wave";
   Wave wave;
-  bool crosses_jobs;
+  JobId job;  // That it bears on, if any.
 };
 // Sent only to the first teller, so that retiring a wave costs a message a node, not a message a link.
 struct ActiveWaves::Subscribe {
@@ -68,6 +68,10 @@ ActiveWaves::ActiveWaves(const Roster& roster, Timers& timers, Post& post, const
       parents_(parents),
       signals_(signals),
       users_(users),
+      prefaces_(roster,
+                [this](NodeId peer, std::uint64_t order, JobId job) {
+                  post_.send(peer, Learn{active_.at(order).wave, job}, Urgency::lazy, Bearing::none());
+                }),
       ageing_(timers, [this] { age_marks(); }) {
   post.on<Learn>([this](Incarnation from, const Learn& news) { on(from, news); });
   post.on<Subscribe>([this](Incarnation from, const Subscribe& request) {
@@ -94,21 +98,35 @@ ScopeIndex::Orders ActiveWaves::near(const Resident& process) const {
 }
 
 void ActiveWaves::on(Incarnation from, const Learn& news) {
-  Active* active = find(news.wave.id);
-  if (active == nullptr) {
-    activate(news.wave);
-    if ((active = find(news.wave.id)) == nullptr) return;
-    active->teller = from;
-    post_.send(from, Subscribe{news.wave.id}, Urgency::lazy, Bearing::none());
-  }
-  if (news.crosses_jobs) let_cross_jobs(*active);
-  if (news.crosses_jobs == active->crosses_jobs) {
-    listener_at(from.node);
-    active->told.set(number_of(from.node));
-  }
+  const bool is_new = !order_of_.contains(news.wave.id);
+  activate(news.wave, from);
+  const auto order = order_of_.find(news.wave.id);
+  if (order == order_of_.end()) return;
+  if (is_new) post_.send(from, Subscribe{news.wave.id}, Urgency::lazy, Bearing::none());
+  if (news.job != JobId{}) prefaces_.bear_on(order->second, news.job);
+  prefaces_.note_told(from.node, order->second, news.job);
 }
 
-void ActiveWaves::activate(const Wave& wave) {
+const Wave* ActiveWaves::active_wave(RequestId id) {
+  const Active* active = find(id);
+  return active != nullptr ? &active->wave : nullptr;
+}
+
+void ActiveWaves::introduce(NodeId node, RequestId id) {
+  if (const auto order = order_of_.find(id); order != order_of_.end())
+    prefaces_.introduce(node, order->second);
+}
+
+Bearing ActiveWaves::bearing_of(RequestId id) const {
+  const auto order = order_of_.find(id);
+  return order != order_of_.end() ? prefaces_.bearing_of(order->second) : Bearing::of_sender();
+}
+
+void ActiveWaves::on_signal(JobId senders_job, const Resident& target) {
+  prefaces_.link(Bearing::of_signal_from(senders_job), target.pv.job);
+}
+
+void ActiveWaves::activate(const Wave& wave, Incarnation teller) {
   if (order_of_.contains(wave.id)) return;
   if (retired(wave.id)) {
     RARE("late copy of a retired wave");
@@ -116,22 +134,28 @@ void ActiveWaves::activate(const Wave& wave) {
   }
   const bool signals = wave.is<purpose::Signal>();
   if (signals ? !is_signal(wave.signal()->info.signal) : !roster_.is_alive(wave.started_on)) return;
-  if (active_.empty()) post_.set_preface([this](NodeId peer, Bearing bearing) { tell(peer, bearing); });
-  if (signals && wave.sender().sender != 0) on_signal_from_process();
+  if (active_.empty())
+    post_.set_preface([this](NodeId peer, Bearing bearing) { prefaces_.tell(peer, bearing); });
   if (wave.is_hang_up()) hang_up_arrived(group_led_by(wave.scope.id));
   if (signals && wave.signal()->interrupt && wave.scope.kind == Scope::Kind::job) prepare_for_end(wave);
   order_of_[wave.id] = ++last_order_;
   index_.add(wave, last_order_);
   age_marks_later();
-  apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, timers_.now()})->second);
+  Active& active =
+      active_.emplace_hint(active_.end(), last_order_, Active{wave, timers_.now(), teller})->second;
+  prefaces_.add(last_order_, wave);
+  if (const Presence* presence = presences_.find(wave.scope))
+    prefaces_.bear_on(last_order_, presence->job->id);
+  apply(active);
 }
 
 // The job's last line will pass between the client's node and the leader's, and its status through the
-// coordinators. Connections can be made while the other processes end.
+// coordinators. Connections that are missing can be made while the other processes end.
 void ActiveWaves::prepare_for_end(const Wave& interrupt) {
+  post_.hush();
   if (interrupt.started_on != roster_.self() && residents_.find(interrupt.scope.id) == nullptr) return;
-  post_.expect(interrupt.started_on.node);
-  for (const NodeId coordinator : roster_.view().coordinators) post_.expect(coordinator);
+  post_.expect(interrupt.started_on.node, Urgency::prompt);
+  for (const NodeId coordinator : roster_.view().coordinators) post_.expect(coordinator, Urgency::prompt);
 }
 
 void ActiveWaves::apply(Active& active) {
@@ -149,6 +173,16 @@ void ActiveWaves::apply(Active& active) {
   if (wave.is<purpose::SeekAnchor>()) seek_anchor(active, *presence);
 }
 
+// A signal to a large group spends its time waiting for memory, while the node hears nobody else.
+[[gnu::always_inline]] static inline void fetch_members_after(const std::vector<Resident*>& members,
+                                                              std::size_t index) {
+  constexpr std::size_t ahead = 16, cache_line = 64;
+  if (index + ahead >= members.size()) return;
+  for (std::size_t offset = 0; offset < sizeof(Resident); offset += cache_line)
+    __builtin_prefetch(reinterpret_cast<const char*>(members[index + ahead]) + offset);
+  __builtin_prefetch(members[index + ahead / 2]->pproc.get());
+}
+
 void ActiveWaves::signal_members(Active& active, Presence& presence) {
   const Wave& wave = active.wave;
   const SignalInfo& info = wave.signal()->info;
@@ -163,7 +197,9 @@ void ActiveWaves::signal_members(Active& active, Presence& presence) {
   const bool will_be_visited = claims_.is_confirmed(wave.scope.id.origin(), presence.claim_sequence);
   active.findings.most_members = presence.members();
   const Scheduler::Stopwatch stopwatch(scheduler_, *presence.job, info.uid);
-  for (Resident* member : presence.residents) {
+  for (std::size_t index = 0; index < presence.residents.size(); ++index) {
+    fetch_members_after(presence.residents, index);
+    Resident* member = presence.residents[index];
     const bool permitted = note_member(active, member->takes(info));
     if (permitted && !have_had_it) signal(active, *member, will_be_visited);
   }
@@ -187,6 +223,7 @@ void ActiveWaves::signal(Active& active, Resident& member, bool may_refuse) {
   if (info.spares_sender && info.sender == member.pv.pid.number) return;
   if (info.spares_running_needs && member.is_in_running_need()) {
     if (member.extras->tenancy->command) member.extras->dies_with_parent = false;
+    member.extras->tenancy->is_spared = true;
   } else if (sent.is_hang_up) {  // No sender would hear of a refusal.
     signals_.deliver(member, info);
     signals_.deliver(member, {.signal = SIGCONT, .audience = info.audience});
@@ -360,10 +397,12 @@ void ActiveWaves::on_living_child(const Resident& parent, const Child& child) {
   }
 }
 
-void ActiveWaves::mark_active(Presence& presence) const {
+void ActiveWaves::mark_active(Presence& presence) {
   for (const std::uint64_t order : index_.near(presence.scope)) {
     const Wave& wave = active_.at(order).wave;
-    if (!wave.is<purpose::Signal>() || wave.scope != presence.scope) continue;
+    if (wave.scope != presence.scope) continue;
+    prefaces_.bear_on(order, presence.job->id);
+    if (!wave.is<purpose::Signal>()) continue;
     if (presence.job->uid == root_uid || owns_job(wave.sender(), presence)) presence.marks.add(wave.id);
   }
 }
@@ -386,11 +425,16 @@ void ActiveWaves::on_idle(const Presence& presence, bool& is_needed) const {
 
 void ActiveWaves::on_leaving(const Presence& presence) {
   for (const std::uint64_t order : index_.near(presence.scope)) {
-    const Active& active = active_.at(order);
-    if (active.wave.scope != presence.scope || !active.findings.outcome.is_known()) continue;
-    const NodeId tracker = tracker_.tracker_of(presence.scope.id.origin());
-    post_.send(tracker, KeepOutcome{active.wave.id, active.findings.outcome});
+    Active& active = active_.at(order);
+    if (active.wave.scope == presence.scope && active.findings.outcome.is_known())
+      bequeath_outcome(active, Urgency::lazy);  // It need only come ahead of the claim's release.
   }
+}
+
+void ActiveWaves::bequeath_outcome(Active& active, Urgency urgency) {
+  active.heir = roster_.incarnation_of(tracker_.tracker_of(active.wave.scope.id.origin()));
+  introduce(active.heir.node, active.wave.id);
+  post_.send(active.heir, KeepOutcome{active.wave.id, active.findings.outcome}, urgency, Bearing::none());
 }
 
 Findings ActiveWaves::findings(RequestId id, Part rows) {
@@ -416,50 +460,6 @@ JoinFindings ActiveWaves::findings_for_joiner(const Active& active) const {
   const bool held = group->references != 0 || group->idle_since >= active.since;
   if (!active.findings.outcome.reached) return {.held = held};
   return {group->session, group->marks, held};
-}
-
-// A new incarnation has been told nothing.
-ActiveWaves::Listener& ActiveWaves::listener_at(NodeId peer) {
-  if (listeners_.size() <= number_of(peer)) listeners_.resize(number_of(peer) + 1);
-  Listener& listener = listeners_[number_of(peer)];
-  if (const ViewNumber since = roster_.find(peer)->since; listener.since != since) {
-    listener = {since};
-    for (auto& [order, active] : active_) active.told.reset(number_of(peer));
-  }
-  return listener;
-}
-
-void ActiveWaves::tell(NodeId peer, Bearing bearing) {
-  Listener& listener = listener_at(peer);
-  const std::uint64_t told = !listener.bearing.only || listener.bearing == bearing ? listener.up_to : 0;
-  if (told == last_order_) return;
-  listener.bearing = bearing;
-  listener.up_to = last_order_;
-  for (auto next = active_.upper_bound(told); next != active_.end(); ++next) {
-    Active& active = next->second;
-    const Scope scope = active.wave.scope;
-    const bool foreign = bearing.only && scope.kind == Scope::Kind::job && scope != Scope::of(*bearing.only);
-    if (active.told.test(number_of(peer)) || (foreign && !active.crosses_jobs)) continue;
-    active.told.set(number_of(peer));
-    post_.send(peer, Learn{active.wave, active.crosses_jobs}, Urgency::lazy, Bearing::none());
-  }
-}
-
-void ActiveWaves::on_signal_from_process() {
-  for (auto next = active_.upper_bound(std::exchange(crossed_up_to_, last_order_)); next != active_.end();
-       ++next) {
-    let_cross_jobs(next->second);
-  }
-}
-
-void ActiveWaves::let_cross_jobs(Active& active) {
-  const Wave& wave = active.wave;
-  if (wave.scope.kind != Scope::Kind::job || !wave.is<purpose::Signal>()) return;
-  if (active.crosses_jobs) return;
-  active.crosses_jobs = true;
-  RARE("a job's wave may have touched another job");
-  active.told.reset();
-  for (Listener& listener : listeners_) listener.up_to = 0;
 }
 
 void ActiveWaves::subscribe(RequestId id, NodeId node) {
@@ -551,28 +551,36 @@ void ActiveWaves::forget(RequestId id) {
   const auto active = active_.find(order_of_.extract(id).mapped());
   const Wave& wave = active->second.wave;
   index_.remove(wave, active->first);
+  prefaces_.remove(active->first);
   active_.erase(active);
   if (active_.empty()) post_.set_preface(nullptr);
 }
 
-// Whoever was seeing a signal through, or would have told us of its end, may be dead. Its tracker then does
-// both.
-void ActiveWaves::on_view(const ViewChange& change) {
+// The tellers make a tree, whose root is seeing the wave through. So a death concerns only the nodes that
+// heard of the wave from the dead one. They turn to its sender, or if that is dead too, to its tracker.
+void ActiveWaves::find_new_teller(Active& active) {
+  const Wave& wave = active.wave;
+  const bool has_sender = roster_.is_alive(wave.started_on);
+  active.teller =
+      has_sender ? wave.started_on : roster_.incarnation_of(tracker_.tracker_of(wave.scope.id.origin()));
+  introduce(active.teller.node, wave.id);  // A sender that has had no node set has not activated it.
+  if (has_sender) return post_.send(active.teller, Subscribe{wave.id}, Urgency::lazy, Bearing::none());
+  post_.send(active.teller, AdoptWave{wave.id, active.findings.outcome}, Urgency::prompt, Bearing::none());
+}
+
+void ActiveWaves::on_view() {
   std::vector<RequestId> abandoned;
-  for (auto& [order, active] : active_) {
-    const Wave& wave = active.wave;
-    if (wave.is<purpose::Signal>()) {
-      if (change.died.any())
-        post_.send(tracker_.tracker_of(wave.scope.id.origin()), AdoptWave{wave, active.findings.outcome});
-    } else if (!roster_.is_alive(wave.started_on)) {
-      abandoned.push_back(wave.id);
-    } else if (change.has_died(active.teller.node)) {
-      active.teller = wave.started_on;
-      post_.send(active.teller, Subscribe{wave.id},
-                 Urgency::lazy);  // With a preface: it may have had no node set yet.
-    }
+  for (const auto& [order, active] : active_) {
+    if (!active.wave.is<purpose::Signal>() && !roster_.is_alive(active.wave.started_on))
+      abandoned.push_back(active.wave.id);
   }
   for (const RequestId id : abandoned) forget(id);
+  for (auto& [order, active] : active_) {
+    if (active.teller != Incarnation{} && !roster_.is_alive(active.teller)) find_new_teller(active);
+    if (active.heir != Incarnation{} && active.wave.is<purpose::Signal>() &&
+        active.heir != roster_.incarnation_of(tracker_.tracker_of(active.wave.scope.id.origin())))
+      bequeath_outcome(active, Urgency::prompt);
+  }
 }
 
 void ActiveWaves::age_marks() {

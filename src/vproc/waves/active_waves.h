@@ -1,10 +1,8 @@
 // The waves that are active on this node.
 //
 // A node applies a wave as soon as it learns of it, and to every member that arrives without it until the
-// wave is retired. It tells a peer of its active waves before it tells that peer anything else. So no effect
-// of a signal (an exit, an end of file, another signal, a move) can overtake the signal itself.
-//
-// A job's own traffic leaves out other jobs' waves, until a signal between processes may have linked them.
+// wave is retired. It tells a peer of a wave before any message that could reveal its effects: see Prefaces.
+// So no effect of a signal (an exit, an end of file, another signal, a move) can overtake the signal itself.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -25,16 +23,17 @@
 #include "vproc/tracking/claims.h"
 #include "vproc/tracking/tracker.h"
 #include "vproc/waves/findings.h"
+#include "vproc/waves/prefaces.h"
 #include "vproc/waves/scope_index.h"
 #include "vproc/waves/sightings.h"
 #include "vproc/waves/wave.h"
 
 namespace vproc {
 
-// Asks a wave's tracker to see it through, since its sender may have died.
+// Asks a wave's tracker to see it through, since its sender has died.
 struct AdoptWave {
   static constexpr std::string_view name = "AdoptWave";
-  Wave wave;
+  RequestId id;
   WaveOutcome outcome;  // On the asker's node, which may have left the node set.
 };
 
@@ -45,8 +44,12 @@ class ActiveWaves {
               const InFlight& in_flight, KeptJobs& kept_jobs, const Rows& rows, const Parents& parents,
               Signals& signals, Users& users);
 
-  // Does nothing if it is active already, or has been retired.
-  void activate(const Wave& wave);
+  // Does nothing if it is active already, or has been retired. `teller` is to tell us of its end.
+  void activate(const Wave& wave, Incarnation teller = {});
+  const Wave* active_wave(RequestId id);  // Or null.
+  // Makes sure that the node knows of it before our next message.
+  void introduce(NodeId node, RequestId id);
+  Bearing bearing_of(RequestId id) const;  // Of what it has found.
   // Makes sure that `node` hears of its retirement.
   void subscribe(RequestId id, NodeId node);
   // Every member has had it. The news goes, at leisure, to the nodes that first learnt of the wave from us.
@@ -73,7 +76,7 @@ class ActiveWaves {
   std::vector<std::pair<Wave, ListFindings>> listings_of(const Resident& process, std::uint64_t up_to) const;
 
   // A new presence has no members, so it has had every active wave.
-  void mark_active(Presence& presence) const;
+  void mark_active(Presence& presence);
   void on_idle(const Presence& presence, bool& is_needed) const;
   // A node leaves a node set without waiting for most signals, and the tracker keeps the proof that it had
   // members.
@@ -90,15 +93,15 @@ class ActiveWaves {
   // It may have become an anchor, or have stopped, since a wave that looks for those came by.
   void on_standing(const Resident& process);
 
-  // A process has signalled something here. It may be of any job, and may be acting on any wave.
-  void on_signal_from_process();
+  // That process has had a signal of its own, from a process that may be acting on a wave.
+  void on_signal(JobId senders_job, const Resident& target);
 
   void age_marks_later() { ageing_.set_within(Marks::tick); }
   std::uint64_t latest() const { return last_order_; }  // Waves are numbered as they are learnt.
   std::size_t active() const { return active_.size(); }
   std::size_t marks() const { return retired_.size(); }
 
-  void on_view(const ViewChange& change);
+  void on_view();
 
   Event<Pgid> hang_up_arrived;  // The wave that hangs up that orphaned group has reached this node.
 
@@ -111,18 +114,12 @@ class ActiveWaves {
   struct Active {
     Wave wave;
     Instant since;
-    bool crosses_jobs = false;  // Its effects may have reached another job.
-    NodeSet told;
+    Incarnation teller;  // The node that is to tell us of its end, if any.
+    Incarnation heir;    // The tracker that has had our outcome, if we have left the node set.
     std::vector<NodeId> subscribers;
     Findings findings;
     Box<ListFindings> first_rows;
-    Cohort cohort;       // Of a census.
-    Incarnation teller;  // Of a wave that only looks: the node that is to tell us of its end, if any.
-  };
-  struct Listener {
-    ViewNumber since = 0;     // Others may write to a new incarnation before we hear of the view.
-    Bearing bearing;          // It has been told all that bears on this...
-    std::uint64_t up_to = 0;  // ...up to this wave.
+    Cohort cohort;  // Of a census.
   };
   struct Retired {
     std::uint64_t sequence = 0;
@@ -151,9 +148,8 @@ class ActiveWaves {
   Active* find(RequestId id);
   ScopeIndex::Orders near(const Resident& process) const;
   void on(Incarnation from, const Learn& news);
-  Listener& listener_at(NodeId peer);
-  void tell(NodeId peer, Bearing bearing);
-  void let_cross_jobs(Active& active);
+  void bequeath_outcome(Active& active, Urgency urgency);
+  void find_new_teller(Active& active);
   void forget(RequestId id);
   void note_job_killed(const Wave& wave, const Presence& presence);
   void age_marks();
@@ -172,11 +168,11 @@ class ActiveWaves {
   const Parents& parents_;
   Signals& signals_;
   Users& users_;
-  absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt, which is the order told.
+  absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt.
   absl::btree_map<RequestId, std::uint64_t> order_of_;
   ScopeIndex index_;
-  std::uint64_t last_order_ = 0, crossed_up_to_ = 0;
-  std::vector<Listener> listeners_;                  // By node.
+  Prefaces prefaces_;
+  std::uint64_t last_order_ = 0;
   absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
   // By the number of a target and a caller whose signal to that target is over.
   absl::btree_map<std::pair<std::uint32_t, std::uint64_t>, Signaller> signallers_;

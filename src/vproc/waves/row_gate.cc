@@ -40,7 +40,9 @@ void RowGate::show(const Resident& process, std::uint64_t up_to, std::function<v
   for (auto& [wave, found] : active_waves_.listings_of(process, up_to)) {
     RARE("a process waits until a lister has its row");
     unseen_[++last_token_] = {wave.started_on, seen.add()};
-    post_.send(wave.started_on, Show{last_token_, wave.id, std::move(found)});
+    active_waves_.introduce(wave.started_on.node, wave.id);
+    post_.send(wave.started_on, Show{last_token_, wave.id, std::move(found)}, Urgency::prompt,
+               Bearing::of(process.pv.job));
   }
   seen.close();
 }

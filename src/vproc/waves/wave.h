@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 #include <variant>
+#include "link/bearing.h"
 #include "vproc/process/marks.h"
 
 namespace vproc {
@@ -19,6 +20,7 @@ struct Signal {
   ViewNumber begun_in = 0;  // See Kill.
   // For an orphaned group: SIGCONT follows in the same step, so that no failure can part the two.
   bool is_hang_up = false;
+  JobId senders_job;  // See Kill.
 };
 // A kill with signal 0: are there members, and may this sender signal them?
 struct Probe {
@@ -52,6 +54,11 @@ struct Wave {
   const purpose::Signal* signal() const { return std::get_if<purpose::Signal>(&purpose); }  // Or null.
   bool is_census() const { return is<purpose::List>() && std::get<purpose::List>(purpose).is_census; }
   bool is_hang_up() const { return signal() != nullptr && signal()->is_hang_up; }
+  // It may be an effect of the waves that bear on this. A tracker does not know whose group it hangs up.
+  Bearing cause() const {
+    if (is_hang_up()) return {};
+    return signal() != nullptr ? Bearing::of_signal_from(signal()->senders_job) : Bearing::none();
+  }
   // Whose rights it has. The cluster's own waves have root's.
   const SignalInfo& sender() const {
     static const SignalInfo cluster{.uid = root_uid};

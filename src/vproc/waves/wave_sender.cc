@@ -115,7 +115,8 @@ void WaveSender::signal(RequestId id, const Kill& request, std::function<void(st
       RARE("repeated wave is answered from memory");
       return done(result_of(*outcome));
     }
-    wave.purpose = purpose::Signal{request.info, request.interrupt, request.begun_in};
+    wave.purpose = purpose::Signal{request.info, request.interrupt, request.begun_in, /*is_hang_up=*/false,
+                                   request.senders_job};
   }
   const Key key =
       start(wave, [done = std::move(done)](Sending& sending) { done(result_of(sending.findings.outcome)); });
@@ -143,23 +144,23 @@ void WaveSender::hang_up(Pgid group, std::function<void()> done) {
         [done = std::move(done)](Sending&) { done(); });
 }
 
-// At the tracker: finishes a signal whose sender may have died.
+// At the tracker: finishes a signal whose sender has died.
 void WaveSender::adopt(NodeId asker, const AdoptWave& request) {
-  const Wave& wave = request.wave;
-  if (const auto outcome = active_waves_.retired(wave.id))
-    return active_waves_.tell_retired(asker, wave.id, *outcome);
-  active_waves_.activate(wave);
+  if (const auto outcome = active_waves_.retired(request.id))
+    return active_waves_.tell_retired(asker, request.id, *outcome);
+  const Wave* const known = active_waves_.active_wave(request.id);  // It has come just ahead of this.
+  if (known == nullptr || !known->is<purpose::Signal>()) return;
+  const Wave wave = *known;
   active_waves_.add_findings(wave.id, {request.outcome});
   active_waves_.subscribe(wave.id, asker);
-  if (!wave.is<purpose::Signal>()) return;
   if (std::ranges::any_of(sendings_, [&](const auto& sending) { return sending.second.wave.id == wave.id; }))
     return;
   RARE("tracker adopts a wave");
   start(wave, [](Sending&) {});
 }
 
-void WaveSender::list(Scope scope, purpose::List manner, Duration patience, bool partial,
-                      std::function<void(Result<Listing>)> done) {
+std::function<void()> WaveSender::list(Scope scope, purpose::List manner, Duration patience, bool partial,
+                                       std::function<void(Result<Listing>)> done) {
   const Key key = start({{}, scope, manner}, [this, partial, done = std::move(done)](Sending& sending) {
     const auto ordered = [partial, done, gaps = sending.gaps](std::vector<ProcessRow> rows) {
       if (!gaps.empty() && !partial) return done(fail(Error::unavailable));
@@ -180,6 +181,10 @@ void WaveSender::list(Scope scope, purpose::List manner, Duration patience, bool
   };
   sending.deadline = std::make_unique<Timer>(timers_, overdue);
   sending.deadline->set(patience);
+  return [this, key] {
+    if (const auto same = sendings_.find(key); same != sendings_.end())
+      give_up_listing(key, same->second, false);
+  };
 }
 
 void WaveSender::give_up_listing(Key key, Sending& sending, bool partial) {
@@ -230,8 +235,11 @@ void WaveSender::ask_nodes(Key key, Sending& sending, Stage stage) {
   sending.stage = stage;
   sending.trackers.set(number_of(tracker));
   sending.question = ++last_number_;
+  active_waves_.introduce(tracker, sending.wave.id);
+  const Bearing cause = sending.wave.cause();
   post_.send(tracker,
-             AskNodes{key, sending.question, sending.wave, stage, roster_.view().number, sending.last_loss});
+             AskNodes{key, sending.question, sending.wave, stage, roster_.view().number, sending.last_loss},
+             Urgency::prompt, cause == Bearing::none() ? Bearing::of_sender() : cause);
 }
 
 void WaveSender::consider(Incarnation from, const AskNodes& question) {
@@ -265,7 +273,7 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
     answer.id = wave.scope.id = *id;
     answer.haunted_in = tracker_.haunted_in({*id, role_of(wave.scope.kind)});
     answer.nodes = tracker_.holders(*id, role_of(wave.scope.kind));
-    active_waves_.activate(wave);
+    active_waves_.activate(wave, from);
   } else if (wave.is<purpose::Signal>()) {
     // The target has no members. The wave is retired at once, so that whoever founds the group next hears
     // that it is over.
@@ -276,7 +284,8 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
   answer.outcome = active_waves_.findings(wave.id).outcome;
   answer.outcome.burdens = active_waves_.is_burden(wave);
   if (wave.is<purpose::Join>()) answer.over = active_waves_.retired_signals(wave.scope.id.number);
-  post_.send(from, answer);
+  active_waves_.introduce(from.node, wave.id);
+  post_.send(from, answer, Urgency::prompt, active_waves_.bearing_of(wave.id));
 }
 
 void WaveSender::on(const Nodes& answer) {
@@ -380,9 +389,13 @@ void WaveSender::conclude(Key key, Sending& sending) {
 
 // The tracker is silent or recovering. The call must wait for it, but reachable members need not.
 void WaveSender::flood(Key key, Sending& sending) {
+  const bool is_ctrl_c = sending.wave.signal()->interrupt;
+  const NodeId tracker = tracker_.tracker_of(sending.wave.scope.id.origin());
+  if (!(is_ctrl_c ? wave_tree_.may_flood_for_ctrl_c(tracker) : wave_tree_.may_flood(tracker)))
+    return sending.slow.set(signal_patience);
   RARE("wave floods the cluster");
   active_waves_.activate(sending.wave);
-  sending.flood = wave_tree_.start(sending.wave, Round::collect, roster_.up(), signal_patience,
+  sending.flood = wave_tree_.start(sending.wave, Round::flood, roster_.up(), signal_patience,
                                    gather(key, [](Sending&) {}));
 }
 

@@ -35,8 +35,9 @@ class WaveSender {
   // Whether some member keeps the group from being orphaned, and whether one is owed a hang-up.
   void seek_anchor(Pgid group, std::function<void(const AnchorFindings&)> done);
   void hang_up(Pgid group, std::function<void()> done);
-  void list(Scope scope, purpose::List manner, Duration patience, bool partial,
-            std::function<void(Result<Listing>)> done);
+  // The result gives the listing up, if it is still under way.
+  std::function<void()> list(Scope scope, purpose::List manner, Duration patience, bool partial,
+                             std::function<void(Result<Listing>)> done);
 
   // For signals that the cluster itself sends.
   RequestId fresh_id();

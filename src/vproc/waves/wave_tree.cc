@@ -6,19 +6,17 @@
 namespace vproc {
 namespace {
 
-// Of an answer that is not urgent. It must still come before its relay is thought slow.
+// Of an answer that is not urgent. It must still come before its relay is thought slow. On a large farm only
+// the relay speaks by then, and the answers wait for the hush to end.
 constexpr Duration answer_delay = 70ms;
 // A relay passes so many rows on without waiting for more, since each message is handled in one step.
 constexpr std::size_t rows_worth_a_message = 4096;
-
-Bearing bearing_of(Scope scope) {
-  return scope.kind == Scope::Kind::job ? Bearing::of(job_led_by(scope.id)) : Bearing{};
-}
+constexpr std::size_t always_few_relays = 4;
 
 InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope, std::optional<purpose::List> listing) {
   using enum WaveTree::Round;
   return {.scope = scope,
-          .departures = round != collect && round != glance,
+          .departures = round != collect && round != glance && round != flood,
           .zombies = round == flush,
           .joins = round == deliver,
           .fates = round != deliver,
@@ -47,17 +45,19 @@ struct WaveTree::Visited {
 };
 
 WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
-                   InFlight& in_flight, ActiveWaves& active_waves)
+                   InFlight& in_flight, ActiveWaves& active_waves, Broadcasts& broadcasts)
     : roster_(roster),
       timers_(timers),
       post_(post),
       options_(options),
       in_flight_(in_flight),
       active_waves_(active_waves),
+      broadcasts_(broadcasts),
       answer_timer_(timers, [this] { answer_the_unhurried(); }) {
   // The wave itself has come just ahead of this, as the preface.
   post.on<Visit>([this](Incarnation from, const Visit& visit) {
     if (!visit.relay_to.empty()) return relay(from, visit);
+    if (visit.round == Round::flood) broadcasts_.note_one();
     if (visit.round == Round::flush) post_.hurry();  // Other nodes wait for us to acknowledge their exits.
     InFlight::Awaited awaited = awaited_in(visit.round, visit.scope, visit.listing);
     // A job's SIGKILL leaves no parent to be told: see Stops::on_sigkill.
@@ -66,10 +66,10 @@ WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const Kerne
     in_flight_.await(awaited, [this, from, visit] {
       if (visit.urgency == Urgency::prompt || from == roster_.self()) return answer(from, visit);
       to_answer_later_.emplace_back(from, visit);
-      answer_timer_.set_within(answer_delay);
+      answer_timer_.set_within(is_hushed(visit) ? Post::hush_span : answer_delay);
     });
   });
-  post.on<Visited>([this](Incarnation, Visited&& reply) { on(std::move(reply)); });
+  post.on<Visited>([this](Incarnation from, Visited&& reply) { on(from, std::move(reply)); });
 }
 
 WaveTree::Pass& WaveTree::open(Visit visit, const NodeSet& targets, Progress progress) {
@@ -87,28 +87,60 @@ WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& ta
   if (const auto* listing = std::get_if<purpose::List>(&wave.purpose)) visit.listing = *listing;
   Pass& pass = open(visit, targets, std::move(progress));
   visit = pass.visit;
-  bool relayed = false;
   // A relay could let the search for an anchor overtake what the tracker has told a node before.
   const std::size_t fanout = wave.is<purpose::SeekAnchor>() ? targets.size() : options_.fanout;
   for (Branch& branch : branches_for(roster_, targets, fanout, options_.most_machines)) {
     if (branch.nodes == std::vector{branch.via}) branch.nodes.clear();
-    relayed |= !branch.nodes.empty();
+    if (!branch.nodes.empty()) pass.relays.emplace_back(roster_.incarnation_of(branch.via), branch.nodes);
     visit.relay_to = std::move(branch.nodes);
-    post_.send(branch.via, visit, Urgency::prompt, bearing_of(visit.scope));
+    send(branch.via, visit);
   }
-  if (relayed) {
-    pass.reroute = std::make_unique<Timer>(timers_, [this, token = visit.token] {
-      RARE("wave goes round a slow relay");
-      visit_directly(passes_.at(token));
+  if (!pass.relays.empty()) {
+    pass.few_relays = std::max(always_few_relays, pass.relays.size() / 8);
+    if (is_hushed(visit)) pass.answers_due = timers_.now() + Post::hush_span + reroute_after / 2;
+    pass.timer = std::make_unique<Timer>(timers_, [this, token = visit.token, reroute_after] {
+      go_round_relays(passes_.at(token), reroute_after);
     });
-    pass.reroute->set(reroute_after);
+    pass.timer->set(reroute_after);
   }
   return visit.token;
 }
 
-void WaveTree::visit_directly(const Pass& pass) {
-  for (const NodeId node : nodes_in(pass.pending))
-    post_.send(node, pass.visit, Urgency::prompt, bearing_of(pass.visit.scope));
+// To ask again would make a slow farm slower, so a relay that seems well is gone round only if few are late.
+// One that has acknowledged the visit has passed it on. Each answer to a listing is a copy of a node's rows,
+// so a whole listing goes round only a relay that seems to have failed.
+void WaveTree::go_round_relays(Pass& pass, Duration again_after) {
+  std::erase_if(pass.relays,
+                [&](const auto& branch) { return (pass.pending & set_of(branch.second)).none(); });
+  const bool are_answers_due = timers_.now() >= pass.answers_due;
+  const auto is_unheard = [&](const auto& branch) {
+    const NodeId relay = branch.first.node;
+    return are_answers_due ? !post_.has_all_arrived(relay) : !pass.passed_on.test(number_of(relay));
+  };
+  const bool is_obstructed = post_.is_obstructed();
+  const bool is_patient = pass.visit.listing.has_value();
+  const bool are_few_late = are_answers_due && pass.relays.size() <= pass.few_relays;
+  const bool are_few_unheard =
+      std::cmp_less_equal(std::ranges::count_if(pass.relays, is_unheard), pass.few_relays);
+  std::erase_if(pass.relays, [&](const auto& branch) {
+    const auto& [relay, nodes] = branch;
+    const bool seems_well = roster_.is_alive(relay) && !roster_.is_suspect(relay.node) && !is_obstructed;
+    const bool stands_out = are_few_late || (are_few_unheard && is_unheard(branch));
+    if (seems_well && pass.visit.round != Round::glance && (is_patient || !stands_out)) return false;
+    RARE("wave goes round a slow relay");
+    visit_directly(pass, set_of(nodes));
+    return true;
+  });
+  if (!pass.relays.empty()) pass.timer->set(again_after);
+}
+
+void WaveTree::visit_directly(const Pass& pass, const NodeSet& nodes) {
+  for (const NodeId node : nodes_in(pass.pending & nodes)) send(node, pass.visit);
+}
+
+void WaveTree::send(NodeId node, const Visit& visit) {
+  active_waves_.introduce(node, visit.wave);
+  post_.send(node, visit, Urgency::prompt, active_waves_.bearing_of(visit.wave));
 }
 
 void WaveTree::relay(Incarnation asker, const Visit& visit) {
@@ -121,9 +153,15 @@ void WaveTree::relay(Incarnation asker, const Visit& visit) {
     if (!complete && (listed == nullptr || listed->rows.size() < rows_worth_a_message)) return;
     const NodeSet answered = set_of(asked->relay_to) & ~unanswered(token);
     post_.send(asker, Visited{asked->token, nodes_in(answered), std::exchange(*found, {})}, Urgency::prompt,
-               bearing_of(asked->scope));
+               active_waves_.bearing_of(asked->wave));
   };
-  visit_directly(pass);
+  if (is_hushed(visit)) {
+    pass.timer = std::make_unique<Timer>(timers_, [this, asker, token = visit.token] {
+      post_.send(asker, Visited{token}, Urgency::prompt, Bearing::none());
+    });
+    pass.timer->set(answer_delay);
+  }
+  visit_directly(pass, pass.pending);
   excuse(pass, ~roster_.up());
 }
 
@@ -137,17 +175,18 @@ void WaveTree::answer(Incarnation asker, const Visit& visit) {
   post_.send(
       asker,
       Visited{visit.token, {roster_.here()}, active_waves_.findings(visit.wave, rows_for(visit.round))},
-      Urgency::prompt, bearing_of(visit.scope));
+      Urgency::prompt, active_waves_.bearing_of(visit.wave));
 }
 
 void WaveTree::answer_the_unhurried() {
   for (const auto& [asker, visit] : std::exchange(to_answer_later_, {})) answer(asker, visit);
 }
 
-void WaveTree::on(Visited&& reply) {
+void WaveTree::on(Incarnation from, Visited&& reply) {
   const auto found = passes_.find(reply.token);
   if (found == passes_.end()) return;
   Pass& pass = found->second;
+  pass.passed_on.set(number_of(from.node));
   pass.pending &= ~set_of(reply.nodes);
   const bool complete = pass.pending.none();
   // The callback is copied, since it may start or cancel passes.

@@ -14,6 +14,7 @@
 #include "link/roster.h"
 #include "vproc/kernel.h"
 #include "vproc/process/in_flight.h"
+#include "vproc/routing/broadcasts.h"
 #include "vproc/waves/active_waves.h"
 #include "vproc/waves/findings.h"
 #include "vproc/waves/wave.h"
@@ -29,16 +30,19 @@ class WaveTree {
     linger,   // After SIGSTOP: wait until it has taken effect. See Stops.
     resume,   // The same after SIGCONT, which does not wait for the stops that have followed it.
     glance,   // As collect, for a partial listing: bring back all the rows.
+    flood,    // As collect, for a signal whose tracker is late. It goes to every node.
   };
   using Token = std::uint64_t;
   using Progress = std::function<void(Findings&& findings, bool complete)>;
 
   WaveTree(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
-           InFlight& in_flight, ActiveWaves& active_waves);
+           InFlight& in_flight, ActiveWaves& active_waves, Broadcasts& broadcasts);
 
   // `targets` must not be empty. One that dies counts as having answered, with nothing.
   Token start(const Wave& wave, Round round, const NodeSet& targets, Duration reroute_after,
               Progress progress);
+  bool may_flood(NodeId tracker) { return broadcasts_.may_go_round(tracker); }
+  bool may_flood_for_ctrl_c(NodeId tracker) { return broadcasts_.may_go_round_for_ctrl_c(tracker); }
   void cancel(Token token) { passes_.erase(token); }
   NodeSet unanswered(Token token) const;
 
@@ -62,16 +66,25 @@ class WaveTree {
     Visit visit;
     NodeSet pending;
     Progress progress;
-    std::unique_ptr<Timer> reroute;
+    std::unique_ptr<Timer> timer;  // To go round relays, or at a relay to say that it has done its part.
+    std::vector<std::pair<Incarnation, std::vector<NodeId>>>
+        relays;  // That it has not gone round, with their nodes.
+    std::size_t few_relays = 0;
+    // While the nodes hold their answers back, a relay says by itself that it has passed the visit on.
+    Instant answers_due{};
+    NodeSet passed_on;
   };
 
+  bool is_hushed(const Visit& visit) const { return visit.urgency == Urgency::lazy && post_.is_farm_large(); }
   Pass& open(Visit visit, const NodeSet& targets, Progress progress);
   void excuse(const Pass& pass, const NodeSet& dead);
-  void visit_directly(const Pass& pass);
+  void go_round_relays(Pass& pass, Duration again_after);
+  void visit_directly(const Pass& pass, const NodeSet& nodes);
+  void send(NodeId node, const Visit& visit);
   void relay(Incarnation asker, const Visit& visit);
   void answer(Incarnation asker, const Visit& visit);
   void answer_the_unhurried();
-  void on(Visited&& reply);
+  void on(Incarnation from, Visited&& reply);
 
   const Roster& roster_;
   Timers& timers_;
@@ -79,6 +92,7 @@ class WaveTree {
   const KernelOptions& options_;
   InFlight& in_flight_;
   ActiveWaves& active_waves_;
+  Broadcasts& broadcasts_;
   absl::btree_map<Token, Pass> passes_;
   Token last_token_ = 0;
   std::vector<std::pair<Incarnation, Visit>> to_answer_later_;

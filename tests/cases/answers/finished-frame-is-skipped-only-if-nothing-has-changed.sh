@@ -51,9 +51,9 @@ job=$(vp run --detach --retry 0 -c 'set -e
 	(export SEED=$(cat number); again variable)
 	again twice; again twice
 	need -i missing -o no-input sh -c "echo no-input >>runs; : >no-input"
-	need -o missing sh -c "echo no-output >>runs"
+	need -o missing sh -c "echo no-output >>runs" && exit 9
 	read -r n <number; hidden() { echo hidden >>runs; echo $n >hidden; }; need -o hidden hidden')
 check 'at first' 'argument hidden no-input no-output twice twice variable' "$(rendered "$job")"
 grep -q 'file of its -i' wait.err && grep -q 'file of its -o' wait.err || fail "no word of the missing files: $(cat wait.err)"
 trigger eval 'echo 2 >number'
-check resumed "$(either 'argument hidden no-input no-output variable' 'no-input no-output')" "$(rendered "$(vp resume "$job")")"
+check resumed "$(either 'argument hidden no-input no-output twice variable' 'no-input no-output twice')" "$(rendered "$(vp resume "$job")")"

@@ -7,11 +7,10 @@ refused() {
 cluster 6
 export VP_NODE=4
 refused 'no such job' vp resume 12345678
-plain=$(vp run --detach true)
-vp wait "$plain"
-refused 'started with --detach and --retry' vp resume "$plain"
+plain=$(vp run --retry 0 -c 'echo $$')
+refused 'started with --detach' vp resume "$plain"
 
-job=$(vp run --detach --retry 1 --output log -c 'echo $VP_ATTEMPT; [ $VP_ATTEMPT = 1 ] && migrate 6 && : >begun && sleep 100; exit 3')
+job=$(vp run --detach --retry 1 --output log -c 'echo $VP_ATTEMPT; [ $VP_ATTEMPT = 1 ] && migrate 6 && : >begun && sleep 100; [ $VP_ATTEMPT = 2 ] || until [ -e go ]; do sleep 0.1; done; exit 3')
 await test -e begun
 refused 'has not ended' vp resume "$job"
 vp cluster kill 6 >/dev/null
@@ -25,14 +24,15 @@ for n in 1 2 3 4 5 6; do
 	start "asker$n" vp resume "$job"
 	[ $n != 3 ] || trigger vp cluster kill "$first" >/dev/null
 done
+# Those that come once it has begun are told that it has not ended.
 for n in 1 2 3 4 5 6; do
 	finish "asker$n" 30
-	expect 0 "${successor:=$output}"
+	[ "$status" = 1 ] && grep -qE 'has not ended|run again by itself' "asker$n.err" || expect 0 "${successor:=$output}"
 done
-try second 30 vp wait "$successor"
+refused 'has not ended\|run again by itself' vp resume "$job"
+touch go
+try second 30 vp wait "${successor-none}"
 expect 3 ''
-try later 10 vp resume "$job"
-expect 0 "$successor"
 # The successor may have been lost with the coordinator, and it has its retry back.
 [[ $(paste -sd' ' log) =~ ^1\ 2(\ 3|\ 4|\ 3\ 4)$ ]] || fail "the attempts were $(paste -sd' ' log)"
 vp jobs --json | jq -e 'map(.notices // "" | select(test("it resumes"))) | length == 1' >/dev/null || fail "$(vp jobs)"

@@ -1,7 +1,11 @@
 # `need --local-tmp` gives a frame a TMPDIR on its node's disk. The frame cannot be moved, and the folder goes when it ends.
 # Control: with no option, TMPDIR is the job's, and the frame moves.
 machines 2
-printf '#!/bin/bash\necho tile >$TMPDIR/tile; echo $$; until [ -e go ]; do sleep 0.1; done; cat $TMPDIR/tile\n' >frame
+# Between its fork and its exec, each sleep would share the offset in a script that bash had open, which refuses a move.
+cat >frame <<'END'
+#!/bin/bash
+exec bash -c 'echo tile >$TMPDIR/tile; echo $$; until [ -e go ]; do sleep 0.1; done; cat $TMPDIR/tile; exit'
+END
 chmod +x frame
 start shot on 1 victim vp run -c "need --retry 1 $(either --local-tmp '') ./frame; ls \$TMPDIR"
 await said shot .

@@ -1,26 +1,18 @@
-# A program's handlers pass each signal on to its worker thread with pthread_sigqueue. The worker hears of them in the order sent.
-# In the control they pass them on through a pipe.
+# A program's handlers pass each signal on to its worker thread with pthread_sigqueue. The worker hears of them in the order sent, though each
+# was waiting before the last one's handler began. Linux would nest those handlers. In the control they pass them on through a pipe.
 cluster 3
 build program <<'END'
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
-#include <sys/mman.h>
 #include <sys/wait.h>
-#include <time.h>
 #include <unistd.h>
+enum { rounds = 20, count = 6 };
+static const int sent[count] = {SIGUSR1, SIGTERM, SIGHUP, SIGUSR1, SIGUSR1, SIGUSR2};
 static pthread_t worker;
-static int uses_pipe, news[2];
-static volatile struct { int is_ready, has_begun, was_sent; }* shared;
-static void await(volatile int* flag) {
-  while (!*flag) usleep(1000);
-}
+static int uses_pipe, news[2], ready[2];
 static void pass_on(int number) {
-  if (number == SIGUSR1) {
-    shared->has_begun = 1;
-    await(&shared->was_sent);
-    for (struct timespec left = {0, 50000000}; nanosleep(&left, &left) != 0;) {}
-  }
+  for (volatile int i = 0; i < 200000; ++i) {}
   if (!uses_pipe) pthread_sigqueue(worker, SIGRTMIN, (union sigval){.sival_int = number});
   if (uses_pipe && write(news[1], &number, sizeof number) < 0) _exit(1);
 }
@@ -29,34 +21,34 @@ static void* work(void* unused) {
   siginfo_t info;
   sigemptyset(&wanted);
   sigaddset(&wanted, SIGRTMIN);
-  for (int i = 0; i < 2; ++i) {
+  for (int i = 0; i < count; ++i) {
     if (uses_pipe ? read(news[0], &info.si_int, sizeof(int)) < 0 : sigwaitinfo(&wanted, &info) < 0) _exit(1);
-    dprintf(1, "%s\n", info.si_int == SIGUSR1 ? "save" : "quit");
+    if (info.si_int != sent[i]) _exit(10 + i);
   }
   _exit(0);
 }
-int main(int count, char** arguments) {
+int main(int words, char** arguments) {
   sigset_t all, own;
   uses_pipe = arguments[1][0] == 'p';
-  shared = mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  const pid_t child = fork();
-  if (child == 0) {
-    signal(SIGUSR1, pass_on);
-    signal(SIGTERM, pass_on);
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, &own);
-    if (pipe(news) != 0 || pthread_create(&worker, NULL, work, NULL) != 0) return 1;
-    pthread_sigmask(SIG_SETMASK, &own, NULL);
-    shared->is_ready = 1;
-    for (;;) pause();
+  if (pipe(ready) != 0) return 1;
+  for (int round = 0, status = 0; round < rounds; ++round) {
+    const pid_t child = fork();
+    if (child == 0) {
+      for (int i = 0; i < count; ++i) signal(sent[i], pass_on);
+      sigfillset(&all);
+      pthread_sigmask(SIG_BLOCK, &all, &own);
+      if (pipe(news) != 0 || pthread_create(&worker, NULL, work, NULL) != 0) return 1;
+      pthread_sigmask(SIG_SETMASK, &own, NULL);
+      if (write(ready[1], "", 1) != 1) return 1;
+      for (;;) pause();
+    }
+    if (read(ready[0], &status, 1) != 1 || kill(child, SIGSTOP) != 0 || waitpid(child, NULL, WUNTRACED) != child) return 1;
+    for (int i = 0; i < count; ++i) kill(child, sent[i]);
+    kill(child, SIGCONT);
+    if (waitpid(child, &status, 0) != child || status != 0) return printf("round %d gave %#x\n", round, status) < 0;
   }
-  await(&shared->is_ready);
-  kill(child, SIGUSR1);
-  await(&shared->has_begun);
-  kill(child, SIGTERM);
-  shared->was_sent = 1;
-  return wait(NULL) != child;
+  puts("in order");
 }
 END
-try program 20 vp run --place here ./program "$(either sigqueue pipe)"
-expect 0 'save quit'
+try program 30 vp run --place here ./program "$(either sigqueue pipe)"
+expect 0 'in order'

@@ -14,6 +14,7 @@ for name in home project; do
 		await said "$name$n" mounted
 	done
 done
+mark 1 /mnt/home-mount /mnt/project-mount
 build frame <<'END'
 #include <fcntl.h>
 #include <linux/filter.h>

@@ -1,4 +1,4 @@
-# Another user makes and removes /mnt/ssd/log.N and /mnt/ssd/out as fast as they can. A frame that cannot leave that machine means its user's
+# Another user makes and removes /mnt/ssd/log.N and /mnt/ssd/out as fast as they can. A frame that began on that machine means its user's
 # own, at home, and never puts its secret into the other's. Control: nobody does.
 machines_with_disks 2
 on 1 victim sh -ec 'mkdir /mnt/ssd/out; for n in $(seq 40); do : >/mnt/ssd/log.vsh$n >/mnt/ssd/log.dash$n; done'
@@ -22,7 +22,7 @@ for shell in vsh dash; do
 #!$(command -v $shell)
 : >on-\$(hostname)
 until [ -e on-render1 -a -e on-render2 ]; do sleep 0.05; done
-[ \$(hostname) = render2 ] || { until [ -e on-end ]; do sleep 0.05; done; exit; }
+[ \$(hostname) = render2 ] || exit 0
 for n in \$(seq 40); do
 	echo secret >>/mnt/ssd/log.$shell\$n
 	echo secret >/mnt/ssd/out/picture
@@ -34,6 +34,7 @@ END
 	try shot 40 on 1 victim vp run -c "need -c $cores ./frame & need -c $cores ./frame; wait"
 	[ "$status" != none ] && [ -e on-end ] || fail "in $shell: $seen"
 done
+[ "$(on 1 sh -c 'cat ssd/log.* ssd/out/*' | grep -c secret)" = 82 ] || fail "the user's own files lack lines"
 trigger signal KILL plant
 taken=$(on 2 sh -c 'find /mnt/ssd -mindepth 1 -maxdepth 1 -user $0 -exec grep -rl secret {} + | xargs' "$(attacker id -u)")
 [ -z "$taken" ] || fail "the other user has the secret in $taken"

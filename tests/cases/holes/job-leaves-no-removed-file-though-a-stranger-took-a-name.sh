@@ -15,5 +15,5 @@ trigger on 2 attacker sh -c 'rm scratch/vp-*-removed'
 touch end
 finish job 20
 expect 0 'ready removed'
-is_tidy() { [ "$(ls -A scratch | paste -sd' ')" = "tmp var-tmp" ]; }
+is_tidy() { [ "$(ls -AI .vp-shared scratch | paste -sd' ')" = "tmp var-tmp" ]; }
 within 20 is_tidy || fail "the scratch folder still has $(ls -A scratch | paste -sd' ')"

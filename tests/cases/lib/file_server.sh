@@ -19,6 +19,8 @@ on_nfs() {
 	if [ ! -e server ]; then
 		plan='--cores 2 --tag 2-4=far --tag 2=second --tag 3=third' machines 4
 		caching='' locking='' file_server 1 2 3 4
+		mark 1 /mnt/files
+		await works 1,2,3,4
 	fi
 	for shell in "${shells[@]:-}"; do
 		folder=$(mktemp -d server/XXXX)

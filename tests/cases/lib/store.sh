@@ -47,11 +47,30 @@ upgrades_whole() {
 	vp balance --json | jq -e '.[0] | .balancer == "off" and .rate == 120' >/dev/null || fail "the balancer is now $(vp balance --json)"
 }
 
-# restore_store FILE N [OPTION...]: gives a stopped member that snapshot in place of its data.
-restore_store() {
-	local settings=$VP_CLUSTER/private/etcd$2.json
-	rm -rf "$VP_CLUSTER/private/etcd$2.data"
-	store snapshot restore "$1" "${@:3}" --name "etcd$2" --data-dir "etcd$2.data" --initial-advertise-peer-urls "unix://etcd$2:2380" \
-		--initial-cluster "$(jq -r '."initial-cluster"' "$settings")" \
-		--initial-cluster-token "$(jq -r '."initial-cluster-token" // "etcd-cluster"' "$settings")"
+# restore_store FILE N [OPTION...]: restores that snapshot on one stopped member, as its own machine would.
+restore_store() { vp cluster restore "${@:3}" "$1" "$VP_CLUSTER/private/etcd$2.json" >/dev/null; }
+# restore_copy FOLDER: restores all three from a copy of one member's data folder.
+restore_copy() { vp cluster restore --skip-hash-check "$1/member/snap/db" >/dev/null; }
+vouch_for() {
+	local n
+	for n; do vp cluster vouch "$VP_CLUSTER/private/etcd$n.json"; done
+}
+
+# vouch_as_asked NAME: that member, which `start` began, says within 15 s how to vouch for it, and that is done.
+vouch_as_asked() {
+	within 15 grep -q 'run: vp cluster vouch' "$1.err" || fail "$1 does not say what to do: $(grep '^vp' "$1.err" | tail -n 1)"
+	vp cluster vouch "$(sed -n 's/.*run: vp cluster vouch //p' "$1.err" | tail -n 1)"
+}
+
+# up_after COMMAND...: the cluster waits, names the kind of command that it needs, and starts once the operator has given that.
+# Under the control it may start by itself, and so it may with $may_start set, where that depends on what a live copy caught.
+up_after() {
+	local advice='vp cluster vouch'
+	[[ $* != *restore* ]] || advice='vp cluster restore|Restore the same file'
+	try up 40 vp cluster up --timeout 10
+	[[ $status != 0 || -z $CONTROL${may_start-} ]] || return 0
+	[ "$status" = 1 ] && grep -qE "$advice" up.err || fail "it was to wait, and say '$advice': $seen"
+	"$@"
+	try up 40 vp cluster up
+	[ "$status" = 0 ] || fail "$seen"
 }

@@ -9,7 +9,8 @@ rm -r "$VP_CLUSTER"/private/etcd?.data
 restore_store /mnt/backup.db 3
 if ! control; then
 	for n in 1 2 3; do start "etcd$n" env -C "$VP_CLUSTER/private" vp cluster etcd "etcd$n.json"; done
-	for n in 1 2; do within 10 grep -q 'restore it here too' "etcd$n.err" || fail "etcd$n does not say what it lacks"; done
+	for n in 1 2; do within 10 grep -q 'empty disk.*vp cluster restore' "etcd$n.err" || fail "etcd$n does not say what it lacks"; done
+	within 10 grep -q 'Restore the same file there too' etcd3.err || fail "etcd3 does not say what it waits for"
 	for n in 1 2 3; do signal KILL "etcd$n"; done
 	for n in 1 2 3; do await ended "etcd$n"; done
 fi

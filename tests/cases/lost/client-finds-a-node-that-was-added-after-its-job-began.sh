@@ -2,6 +2,7 @@
 # Then the first daemon dies. "If the client's node dies, the client reconnects to another". In the control the nodes are added first.
 ip link add name switch up type bridge
 vp cluster plan /run/farm 198.18.0.1 >/dev/null
+sed -i /^single_machine/d /run/farm/*/private/node-1.toml # It is meant to grow.
 for n in 1 2 3; do machine $n; done
 on 1 vp cluster up
 add() {

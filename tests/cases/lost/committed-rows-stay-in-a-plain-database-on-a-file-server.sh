@@ -1,5 +1,5 @@
 # Four frames commit rows to one SQLite database with its default journal, whose locks
-# are on later bytes. All the rows are in it afterwards. Control: plain Linux.
+# are on later bytes. Two of them read it through a mapping. All the rows are in it afterwards. Control: plain Linux.
 machines 4
 locking=prompt_locks file_server 1 2 3 4
 cat >frame <<'END'
@@ -11,6 +11,7 @@ if sys.argv[1] == "create":
 elif sys.argv[1] == "count":
     print(db.execute("select count(*) from tiles").fetchone()[0])
 else:
+    db.execute(f"pragma mmap_size={int(sys.argv[2]) % 2 << 20}")
     for tile in range(30):
         db.execute("insert into tiles values(?)", (tile,))
         time.sleep(0.02)
@@ -18,7 +19,7 @@ END
 cat >shot <<'END'
 #!/bin/bash -e
 ./frame create
-for n in 1 2 3 4; do ./frame add & frames+=($!); done
+for n in 1 2 3 4; do ./frame add $n & frames+=($!); done
 for frame in "${frames[@]}"; do wait $frame; done
 ./frame count
 END

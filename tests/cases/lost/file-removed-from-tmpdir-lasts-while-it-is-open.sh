@@ -21,5 +21,5 @@ until [ "$(ls "$TMPDIR-removed" | wc -l)" = 1 ]; do sleep 0.1; done
 END
 try shot 60 on 1 vp run --place here vsh shot "$(either 2 1)"
 expect 0 "2 5 3145728"
-is_tidy() { [ "$(ls -A scratch | paste -sd' ')" = "tmp var-tmp" ]; }
+is_tidy() { [ "$(ls -AI .vp-shared scratch | paste -sd' ')" = "tmp var-tmp" ]; }
 within 20 is_tidy || fail "the scratch folder still has $(ls -A scratch | paste -sd' ')"

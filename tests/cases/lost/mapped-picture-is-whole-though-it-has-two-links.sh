@@ -1,11 +1,10 @@
-# Two machines fill one picture through mappings, by two links, one of them on the file server.
+# Two machines fill one picture through mappings, by two links.
 # It has both parts, and the job succeeds. Control: both frames are on one machine.
 plan='--cores 2 --tag 1=first --tag 2=second' machines 2
-mkdir files
-echo .. >files/picture
-ln files/picture files/link
-start view on 2 nfs-like -o rw files
-await said view mounted
+caching='' file_server 1 2
+mark 1 /mnt/files
+echo .. >server/picture
+ln server/picture server/link
 build tile <<'END'
 #include <fcntl.h>
 #include <stdio.h>
@@ -24,6 +23,6 @@ int main(int count, char** words) {
 }
 END
 try job 30 on 1 env -C files vp run -c "need -t second /mnt/tile & need -t $(either first second) /mnt/tile second && wait \$!"
-output=$(cat files/picture)
+output=$(cat server/picture)
 seen+=", and the picture is '$output'"
 expect 0 AB

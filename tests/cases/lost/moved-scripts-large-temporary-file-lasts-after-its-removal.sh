@@ -11,7 +11,7 @@ for n in 1 2; do
 done
 for n in 1 2; do start "up$n" on "$n" vp cluster up; done
 for n in 1 2; do finish "up$n" 40; done
-await all_up 2
+await works 1,2 # Each daemon starts again, once `scratch` has been marked.
 size=$(either 2000000 1000000)
 cat >shot <<END
 need -t far /bin/sleep 60 &

@@ -4,6 +4,7 @@ mkdir server
 mount -t tmpfs tmpfs server
 plan='--cores 2 --tag 2=second --tag 3=third' machines 3
 caching='' file_server 1 2 3
+mark 1 /mnt/files
 build tile <<'END'
 #include <fcntl.h>
 #include <stdio.h>

@@ -1,5 +1,5 @@
 # A launcher takes a record lock, and executes the renderer, which keeps it. If that renderer has a default need, the lock
-# still keeps others out, or else the job fails.
+# must not be lost, nor may it run with no room. So the job fails.
 cluster 1
 install /dev/stdin launch <<'END'
 #!/usr/bin/python3
@@ -18,4 +18,6 @@ intruder=$output
 touch stop
 finish first 10
 output+=$intruder seen+=", and a second launcher $intruder"
-expect 0 rendering
+# A program that is refused leaves the lock free. One that runs has its room too.
+if control; then expect 0 rendering; else expect 1 intruded; fi
+control || grep -q 'could not wait for its default need' first.err || fail "it does not say why: $seen"

@@ -10,6 +10,7 @@ mount_show() {
 	done
 }
 mount_show first
+mark 1 /mnt/files /mnt/files/show
 job=$(on 1 env -C files/show vp run --detach --retry 2 --output /mnt/log \
 	-c '[ $VP_ATTEMPT != 1 ] || { touch /mnt/begun; sleep 100; }; echo rendered >picture')
 await test -e begun

@@ -4,10 +4,10 @@ cluster 2
 cat >render <<'END'
 if [ "$VP_RESUME" != 1 ]; then
 	echo depth >&3
-	echo half >picture
+	echo half >"$VP_CHECKPOINT/work"
 	until [ -e go ]; do sleep 0.1; done
 fi
-echo rest >>picture
+echo rest | cat "$VP_CHECKPOINT/work" - >picture
 END
 echo "need --retry 1 --on timeout $(either '--timeout 3' '') -o picture sh render 3>depth" >shot.sh
 ! control || touch go

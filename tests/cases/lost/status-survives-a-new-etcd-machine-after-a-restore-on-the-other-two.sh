@@ -15,8 +15,7 @@ done
 vp cluster restart etcd1 etcd2
 await store --command-timeout 1s put /served yes
 trigger vp cluster down --keep
-try up 25 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+up_after vouch_for 1 2
 
 # Some day the third member is elected, the others reboot in turn, and the daemon is restarted.
 env -C "$VP_CLUSTER/private" etcdctl --endpoints unix://etcd1:2379,unix://etcd2:2379,unix://etcd3:2379 \

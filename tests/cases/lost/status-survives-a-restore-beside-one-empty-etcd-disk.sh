@@ -1,6 +1,5 @@
 # The store is put back from one snapshot on two members. The third machine is new, and starts with an empty disk. It catches up before it
 # answers, so the statuses and counts of the backup are still there once it leads. Control: the third is given the snapshot too.
-setting() { jq -r ".\"$1\" // \"etcd-cluster\"" "$VP_CLUSTER/private/etcd1.json"; }
 cluster 1
 job=$(vp run -d -c 'exit 7')
 try first 20 vp wait "$job"
@@ -8,12 +7,8 @@ vp count nuke 40
 store snapshot save /mnt/backup.db
 vp cluster down --keep
 rm -r "$VP_CLUSTER"/private/etcd?.data
-for n in $(either '2 3' '1 2 3'); do
-	store snapshot restore /mnt/backup.db --name "etcd$n" --data-dir "etcd$n.data" --initial-advertise-peer-urls "unix://etcd$n:2380" \
-		--initial-cluster "$(setting initial-cluster)" --initial-cluster-token "$(setting initial-cluster-token)"
-done
-try up 30 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+for n in $(either '2 3' '1 2 3'); do restore_store /mnt/backup.db "$n"; done
+up_after vouch_for 2 3
 try before 20 vp wait "$job"
 expect 7 ""
 

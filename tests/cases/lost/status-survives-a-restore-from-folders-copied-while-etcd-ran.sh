@@ -1,5 +1,5 @@
 # A nightly backup copies each member's data folder while the farm works, and takes `wal` a moment before `snap`, as tar and cp may.
-# All the members are put back from those copies, with the daemons stopped, as operations.md says. The copies are refused, or what is
+# All the members are put back from those copies, with the daemons stopped. The copies are refused until one is restored as a snapshot, and what is
 # confirmed afterwards lasts. Control: the backup takes `snap` first.
 cluster 1
 for part in $(either 'wal snap' 'snap wal'); do
@@ -16,8 +16,7 @@ for n in 1 2 3; do
 	rm -r "$VP_CLUSTER/private/etcd$n.data"
 	cp -a "copy$n" "$VP_CLUSTER/private/etcd$n.data"
 done
-try up 40 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+may_start=yes up_after restore_copy copy3
 job=$(vp run -d -c 'exit 7')
 try before 20 vp wait "$job"
 expect 7 ""

@@ -1,6 +1,5 @@
-# All three disks of etcd are lost. A snapshot is put back on one member, and the other two start empty. They catch up before they vote
-# or answer, so the statuses and counts of the backup are there. Control: all three are given the snapshot.
-setting() { jq -r ".\"$1\" // \"etcd-cluster\"" "$VP_CLUSTER/private/etcd1.json"; }
+# All three disks of etcd are lost. A snapshot is put back on one member, and the other two start empty. They neither vote nor answer until
+# they have it too, so the statuses and counts of the backup are there. Control: all three are given the snapshot.
 cluster 1
 job=$(vp run -d -c 'exit 7')
 try first 20 vp wait "$job"
@@ -8,12 +7,8 @@ vp count nuke 40
 store snapshot save /mnt/backup.db
 vp cluster down --keep
 rm -r "$VP_CLUSTER"/private/etcd?.data
-for n in $(either '3' '1 2 3'); do
-	store snapshot restore /mnt/backup.db --name "etcd$n" --data-dir "etcd$n.data" --initial-advertise-peer-urls "unix://etcd$n:2380" \
-		--initial-cluster "$(setting initial-cluster)" --initial-cluster-token "$(setting initial-cluster-token)"
-done
-try up 30 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+for n in $(either '3' '1 2 3'); do restore_store /mnt/backup.db "$n"; done
+up_after eval 'for n in 1 2; do restore_store /mnt/backup.db $n; done'
 try before 20 vp wait "$job"
 expect 7 ""
 

@@ -1,4 +1,4 @@
-# All of etcd is put back from an early copy. Later the farm loses power, and one member alone is put back from a copy of the abandoned
+# All of etcd is restored from an early copy. Later the farm loses power, and one member alone is put back from a copy of the abandoned
 # history, which has the longest log. What the two sound members hold lasts. Control: it gets the early copy.
 put_back() { rm -r "$VP_CLUSTER/private/etcd$2.data" && cp -a "$1/etcd$2.data" "$VP_CLUSTER/private"; }
 back_up() { vp cluster down --keep && mkdir "$1" && cp -a --sparse=always "$VP_CLUSTER"/private/etcd?.data "$1"; }
@@ -9,7 +9,7 @@ for day in 2 3 4 5 6; do
 	vp run -c true
 	back_up "day$day"
 done
-for n in 1 2 3; do put_back day1 "$n"; done
+restore_copy day1/etcd1.data
 vp cluster up
 vp count nuke 30
 job=$(vp run -d -c 'exit 7')
@@ -17,7 +17,6 @@ try before 20 vp wait "$job"
 expect 7 ""
 vp cluster down --keep
 put_back "$(either day6 day1)" 1
-try up 20 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+up_after vouch_for 2 3
 try after 20 vp wait "$job"
 [ "$status" = 7 ] || fail "$seen"

@@ -21,8 +21,7 @@ for n in $first $second; do signal KILL "etcd$n"; done
 sleep 1
 rm /dev/shm/vproc-*-etcd* # A power cut empties /dev/shm.
 trigger rm -r "$VP_CLUSTER/private/etcd$third.data"
-try up 25 vp cluster up --timeout 15
-[ "$status" = 0 ] || fail "$seen"
+up_after vouch_for $first $second
 
 # Some day the third member is elected, the others reboot in turn, and the daemon is restarted.
 env -C "$VP_CLUSTER/private" etcdctl --endpoints unix://etcd1:2379,unix://etcd2:2379,unix://etcd3:2379 \

@@ -7,14 +7,9 @@ try before 20 vp wait "$old"
 expect 5 ""
 store snapshot save /mnt/backup.db
 vp cluster down --keep
-for n in 1 2 3; do
-	rm -r "$VP_CLUSTER/private/etcd$n.data"
-	store snapshot restore /mnt/backup.db --name "etcd$n" --data-dir "etcd$n.data" \
-		--initial-advertise-peer-urls "unix://etcd$n:2380" --initial-cluster "$(jq -r '."initial-cluster"' "$VP_CLUSTER/private/etcd1.json")"
-done
+for n in 1 2 3; do restore_store /mnt/backup.db $n; done
 trigger rm -r "$VP_CLUSTER/private/etcd3.data"
-try up 30 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+up_after vouch_for 1 2
 
 new=$(vp run -d -c 'exit 7')
 try before 20 vp wait "$new"

@@ -1,18 +1,13 @@
 # Each of etcd's machines makes its own backup with `etcdctl snapshot save`, a moment apart. All the members are put back from those, with
-# the daemons stopped, as operations.md says. What is confirmed afterwards lasts. Control: all are put back from the same backup.
+# the daemons stopped. The store waits until they have the same one, and what is confirmed afterwards lasts. Control: all are put back from the same backup.
 cluster 1
 for n in 1 2 3; do
 	vp count nuke "4$n"
 	store snapshot save "/mnt/backup$n.db"
 done
 vp cluster down --keep
-for n in 1 2 3; do
-	rm -r "$VP_CLUSTER/private/etcd$n.data"
-	store snapshot restore "/mnt/backup$(either "$n" 3).db" --name "etcd$n" --data-dir "etcd$n.data" \
-		--initial-advertise-peer-urls "unix://etcd$n:2380" --initial-cluster "$(jq -r '."initial-cluster"' "$VP_CLUSTER/private/etcd1.json")"
-done
-try up 30 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+for n in 1 2 3; do restore_store "/mnt/backup$(either "$n" 3).db" "$n"; done
+up_after eval 'for n in 1 2; do restore_store /mnt/backup3.db $n; done'
 
 job=$(vp run -d -c 'exit 7')
 try before 20 vp wait "$job"

@@ -19,7 +19,7 @@ if [ "$status" != 0 ]; then
 	vp cluster down --keep
 	cp "$VP_CLUSTER/private/etcd1.data/member/snap/db" left.db || fail "the whole disk has lost its database"
 	rm -r "$VP_CLUSTER"/private/etcd?.data
-	restore_store /mnt/left.db 1 --skip-hash-check
+	vp cluster restore --skip-hash-check left.db
 	try up 30 vp cluster up
 	[ "$status" = 0 ] || fail "$seen"
 fi

@@ -1,4 +1,4 @@
-# On Wednesday all of etcd is put back from Monday's copies, as operations.md says. Then one member's disk is damaged, and it alone is put
+# On Wednesday all of etcd is restored from Monday's copy, as operations.md says. Then one member's disk is damaged, and it alone is put
 # back from its latest copy, Tuesday's. The guard "holds the member back until an old or empty disk can do no harm", so what is confirmed
 # afterwards lasts. Control: it gets Monday's copy.
 put_back() { rm -r "$VP_CLUSTER/private/etcd$2.data" && cp -a "$1/etcd$2.data" "$VP_CLUSTER/private"; }
@@ -9,7 +9,7 @@ back_up monday
 vp cluster up
 for i in 1 2 3; do vp run -c true; done
 back_up tuesday
-for n in 1 2 3; do put_back monday "$n"; done
+restore_copy monday/etcd1.data
 vp cluster up
 vp count nuke 30
 for i in 1 2 3 4 5 6 7 8 9 10; do vp run -c true; done

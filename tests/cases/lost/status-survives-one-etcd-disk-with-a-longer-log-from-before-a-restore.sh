@@ -1,4 +1,4 @@
-# All of etcd is put back from an early copy, as operations.md says. Then one member alone is put back from a later copy, which has a longer
+# All of etcd is restored from an early copy, as operations.md says. Then one member alone is put back from a later copy, which has a longer
 # log than the others have by now. The guard "holds the member back until an old or empty disk can do no harm", so what the two sound
 # members hold lasts. Control: it gets the early copy.
 put_back() { rm -r "$VP_CLUSTER/private/etcd$2.data" && cp -a "$1/etcd$2.data" "$VP_CLUSTER/private"; }
@@ -10,7 +10,7 @@ for day in 2 3 4 5 6; do
 	vp run -c true
 	back_up "day$day"
 done
-for n in 1 2 3; do put_back day1 "$n"; done
+restore_copy day1/etcd1.data
 vp cluster up
 vp count nuke 30
 job=$(vp run -d -c 'exit 7')

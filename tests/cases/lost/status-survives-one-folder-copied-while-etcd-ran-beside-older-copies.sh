@@ -19,8 +19,7 @@ for n in 1 2 3; do
 	rm -r "$VP_CLUSTER/private/etcd$n.data"
 	cp -a "copy$n" "$VP_CLUSTER/private/etcd$n.data"
 done
-try up 40 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+may_start=yes up_after restore_copy copy3
 job=$(vp run -d -c 'exit 7')
 try job 20 vp wait "$job"
 expect 7 ""

@@ -3,6 +3,7 @@
 # Time limit: 120 s
 ip link add name switch up type bridge
 vp cluster plan /run/farm 198.18.0.1 >/dev/null
+sed -i /^single_machine/d /run/farm/*/private/node-1.toml # It is meant to grow.
 sed -i '1i client_timeout = 20' /run/farm/198.18.0.1/private/node-1.toml
 for n in 1 2 3; do machine $n; done
 on 1 vp cluster up

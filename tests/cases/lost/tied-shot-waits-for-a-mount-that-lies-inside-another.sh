@@ -9,6 +9,7 @@ mount_show() {
 	await said "$2" mounted
 }
 for n in 1 2 3 4; do mount_show $n "show$n"; done
+mark 1 /mnt/files /mnt/files/show
 on 4 sh -c 'echo scene >ssd/scene'
 job=$(on 4 env -C files/show vp run --detach --retry 0 --output /mnt/log -c '[ $VP_ATTEMPT != 1 ] && cat "$1" >picture' shot /mnt/ssd/scene)
 on 1 vp wait "$job" || true

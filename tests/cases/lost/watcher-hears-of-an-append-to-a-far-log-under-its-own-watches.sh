@@ -1,5 +1,5 @@
 # A frame watches a log and its folder, and its child appends to the log, which the script has open on another machine. Each watch gives
-# IN_MODIFY, with its own number and the right name. Control: the script does not have the log open.
+# IN_MODIFY, with its own number and the right name. The control runs on plain Linux.
 plan='--tag 2=second' machines 2
 caching='' file_server 1 2
 mkdir server/logs
@@ -19,5 +19,5 @@ while len(heard) < 2 and select.select([events], [], [], 15)[0]:
         data = data[16 + size:]
 print(*sorted(heard))
 END
-try job 60 on 1 vp run -c "$(either 'exec 3>>files/logs/log' :); need -t second python3 frame.py 3>&-"
+try job 60 on 1 $(either 'vp run' "env PATH=/mnt/lib/plain:$PATH sh") -c "exec 3>>files/logs/log; need -t second python3 frame.py 3>&-"
 expect 0 "file:2: folder:2:log"

@@ -5,8 +5,8 @@ caching='' file_server 1 2
 install -m 666 /dev/null server/log
 cat >frame.py <<'END'
 import ctypes, time
-libc, in_modify = ctypes.CDLL(None), 2
-libc.inotify_add_watch(libc.inotify_init(), b"files", in_modify)
+libc, in_modify, in_close_write = ctypes.CDLL(None), 2, 8
+libc.inotify_add_watch(libc.inotify_init(), b"files", in_modify | in_close_write)
 with open("files/log", "a") as log: print("line", file=log)
 time.sleep(1)
 END

@@ -12,5 +12,5 @@ await said user begun
 signal CONT server
 finish user 20
 expect 0 "begun tile"
-is_tidy() { [ "$(ls -A scratch | paste -sd' ')" = "tmp var-tmp" ]; }
+is_tidy() { [ "$(ls -AI .vp-shared scratch | paste -sd' ')" = "tmp var-tmp" ]; }
 within 20 is_tidy || fail "the scratch folder still has $(ls -A scratch | paste -sd' ')"

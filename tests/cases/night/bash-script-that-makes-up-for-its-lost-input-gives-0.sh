@@ -7,7 +7,7 @@ install /dev/stdin compose <<'END'
 read -r frame || frame=$(need ./render)
 echo "$frame"
 END
-start job vp run --place here bash -c './compose < <(need -t far ./render) && echo done'
+start job vp run --allow-loss --place here bash -c './compose < <(need -t far ./render) && echo done'
 await test -e begun
 trigger vp cluster kill 5
 trigger await eval 'vp nodes --json | jq -e "any(.state == \"down\")" >/dev/null'

@@ -1,4 +1,4 @@
-# A bash script learns from `jobs` that its frame was killed, and renders it again. It has heard of the loss and made it good, so it gives 0.
+# A bash script learns from `jobs` that its frame was killed, and renders it again. With --allow-loss it gives 0.
 # Control: no node fails.
 vp cluster up --nodes 4 --tag 4=far --transient 4 >/dev/null
 export VP_NODE=1
@@ -10,7 +10,7 @@ while jobs >state; grep -q Running state; do sleep 0.1; done
 [ -e picture ] || need ./render || exit
 cat picture
 END
-start shot vp run --place here ./shot
+start shot vp run --allow-loss --place here ./shot
 await test -e begun
 trigger vp cluster kill 4
 touch go

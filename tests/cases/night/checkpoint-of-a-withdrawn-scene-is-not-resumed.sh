@@ -8,12 +8,13 @@ ln -s v1 scene
 cat >render <<'END'
 #!/bin/bash
 scene=$(cat scene)
-[ "$VP_RESUME" = 1 ] || : >picture
-while [ "$(wc -l <picture)" -lt 3 ]; do
-	echo "$scene" >>picture
+[ "$VP_RESUME" = 1 ] || : >"$VP_CHECKPOINT/work"
+while [ "$(wc -l <"$VP_CHECKPOINT/work")" -lt 3 ]; do
+	echo "$scene" >>"$VP_CHECKPOINT/work"
 	touch "begun$VP_ATTEMPT"
 	until [ "$VP_ATTEMPT" = 3 ]; do sleep 0.1; done
 done
+mv "$VP_CHECKPOINT/work" picture
 END
 chmod +x render
 job=$(vp run --detach -c 'need -i scene -o picture --retry 2 --evict TERM:2 ./render')

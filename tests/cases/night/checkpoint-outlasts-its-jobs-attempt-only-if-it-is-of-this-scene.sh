@@ -1,11 +1,12 @@
-# A job is killed, and resumed. A frame that was cut short gets VP_RESUME=1. One that had failed, or whose finished output has been
-# damaged, does not. Nor does one whose input has changed, even after it has been cut short once more with the new input, since the
-# old checkpoint may still be there. Control: the input stays as it is.
+# A job is killed, and resumed, twice. A frame that was cut short gets VP_RESUME=1, and so does one that has failed once. One that has
+# failed twice does not, nor one whose finished output has been damaged. One whose input has changed begins afresh, and then resumes
+# the new scene's work. Control: the input stays as it is.
 plan='--cores 2' machines 3
 cat >frame <<'END'
 #!/bin/sh
-echo $1:$VP_RESUME >>begun
-echo part >$1.out
+found=$(ls -A "$VP_CHECKPOINT" | wc -l)
+echo part | tee $1.out >"$VP_CHECKPOINT/work"
+[ "$found" = "$VP_RESUME" ] && echo $1:$VP_RESUME >>begun || echo "$1:$VP_RESUME-but-$found-files" >>begun
 case $1 in failed) exit 1 ;; finished) exit 0 ;; esac
 exec sleep 600
 END
@@ -23,7 +24,7 @@ attempt() {
 job=$(on 1 vp run --detach --retry 0 -c "$shot")
 attempt 'cut:0 edited:0 failed:0 finished:0'
 trigger touch edited.in
-for _ in 1 2; do
+for wanted in "edited:$(either 0 1) failed:1" 'edited:1 failed:0'; do
 	job=$(on 1 vp resume "$job")
-	attempt "cut:1 edited:$(either 0 1) failed:0 finished:0"
+	attempt "cut:1 $wanted finished:0"
 done

@@ -5,9 +5,10 @@ echo first >scene
 install /dev/stdin render <<'END'
 #!/bin/sh
 echo "$VP_RESUME" >>resumes
-[ "$VP_RESUME" = 1 ] || : >picture
-cat scene >>picture
-[ "$(wc -l <picture)" -ge 2 ] || exec sleep 100
+[ "$VP_RESUME" = 1 ] || : >"$VP_CHECKPOINT/work"
+cat scene >>"$VP_CHECKPOINT/work"
+[ "$(wc -l <"$VP_CHECKPOINT/work")" -ge 2 ] || exec sleep 100
+mv "$VP_CHECKPOINT/work" picture
 END
 job=$(vp run --detach --retry 0 -c 'need -i scene -o picture --timeout 1 --retry 3 --on timeout ./render')
 vp wait "$job"

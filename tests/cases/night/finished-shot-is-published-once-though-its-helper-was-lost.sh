@@ -8,8 +8,8 @@ trap "kill $! 2>/dev/null" EXIT
 until [ -e go ]; do sleep 0.1; done
 echo published
 END
-start plain vp run --place here shot
-start retried vp run --place here --retry 1 shot
+start plain vp run --allow-loss --place here shot
+start retried vp run --allow-loss --place here --retry 1 shot
 await eval '[ "$(wc -l <begun)" = 2 ]'
 trigger vp cluster kill 5
 sleep 2

@@ -5,6 +5,7 @@ file_server 1 2 3
 install /dev/stdin render <<'END'
 #!/bin/bash
 [ "$VP_RESUME" = 1 ] || echo "$1" >>afresh
+: >"$VP_CHECKPOINT/work"
 exec 3>"files/$1"
 until [ -e go ]; do
 	echo line >&3

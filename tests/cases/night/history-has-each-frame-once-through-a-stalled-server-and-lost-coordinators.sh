@@ -4,6 +4,8 @@
 # Time limit: 150 s
 plan='--cores 2 --history /mnt/files/history' machines 5
 caching='' file_server 1 2 3 4 5
+mark 1 /mnt/files
+await works 1,2,3,4,5
 on 4 vp usage >/dev/null
 start shot on 5 vp run -c 'echo $$; batch() { for i in $(seq $1 $2); do need --name f$i sleep 0.0$((i % 10)) & done; wait; echo to $2; }
 	batch 1 100; until [ -e stalled ]; do sleep 0.1; done; batch 101 200; until [ -e back ]; do sleep 0.1; done; batch 201 300'

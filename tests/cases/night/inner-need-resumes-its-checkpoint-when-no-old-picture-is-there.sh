@@ -1,10 +1,11 @@
 # A frame's script runs under `need --retry`, and renders by an inner `need -o picture`. It saves a checkpoint, and times out before there is any picture.
-# The next attempt is told to resume, since no output is there that could be another's work. Control: the inner need has no -o.
+# The next attempt is told to resume. Control: the inner need has no -o.
 cluster 2
 install /dev/stdin render <<'END'
 #!/bin/sh
 echo "$VP_RESUME" >>resumes
-[ -e checkpoint ] || { echo half >checkpoint; exec sleep 100; }
+checkpoint=${VP_CHECKPOINT:-.}/work
+[ -e "$checkpoint" ] || { echo half >"$checkpoint"; exec sleep 100; }
 echo rendered >picture
 END
 echo "need $(either '-o picture' '-c 1') ./render" >frame

@@ -7,15 +7,16 @@ on 4 env LD_PRELOAD=/mnt/false_clock.so FALSE_CLOCK=/mnt/clock vp cluster restar
 await all_up 4
 install /dev/stdin render <<'END'
 #!/bin/bash
-trap 'echo saved >>picture; exit 1' TERM
+trap 'echo saved | tee saved >>"$VP_CHECKPOINT/work"; exit 1' TERM
 echo "$VP_RESUME" >>resumes
 until [ -e go ]; do sleep 0.1; done
+mv "$VP_CHECKPOINT/work" picture
 END
 job=$(on 4 env VP_NODE=4 vp run --detach --place here --retry 0 -c 'need -t far -o picture --retry 1 ./render & wait')
 await test -s resumes
 on 1 vp kill --job "$job"
 on 1 vp wait "$job" || true
-test -s picture
+test -s saved
 touch go
 try wait 30 on 1 sh -c "vp wait $(on 1 vp resume "$job") && cat resumes"
 expect 0 '0 1'

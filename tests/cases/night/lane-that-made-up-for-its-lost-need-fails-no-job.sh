@@ -15,7 +15,7 @@ cat >shot <<'END'
 } &
 END
 chmod +x render shot
-start job vp run --place here ./shot
+start job vp run --allow-loss --place here ./shot
 await test -e begun
 trigger vp cluster kill 5
 trigger await eval 'vp nodes --json | jq -e "any(.state == \"down\")" >/dev/null'

@@ -11,7 +11,7 @@ close $to;
 1 while <$from>;
 -e "picture" or open my $picture, ">", "picture";
 END
-start job vp run --place here ./shot
+start job vp run --allow-loss --place here ./shot
 await test -e begun
 trigger vp cluster kill 5
 touch go

@@ -1,5 +1,5 @@
 # A node falls silent under frames whose statuses no script ever asks for: one script ends before the verdict, one has left a subshell
-# to hear of it, and one is Python. None gives 0. Scripts that wait, or have killed their frames, keep their 0. Control: no node fails.
+# to hear of it, and one is Python. None gives 0. Nor do those that wait. One that has killed its frame keeps its 0. Control: no node fails.
 vp cluster up --nodes 5 --cores 8 --tag 5=far --transient 5 >/dev/null
 export VP_NODE=1
 printf '#!/bin/sh\necho >>begun\nuntil [ -e go ]; do sleep 0.1; done\n' | install /dev/stdin render
@@ -19,7 +19,7 @@ trigger vp cluster pause 5
 touch paused
 trigger await eval 'vp nodes --json | jq -e "any(.state == \"down\")" >/dev/null'
 touch go
-for job in early:1 subshell:1 python:1 waits:0 handles:0 kills:0; do
+for job in early:1 subshell:1 python:1 waits:1 handles:1 kills:0; do
 	finish "${job%:*}" 30
 	expect "$(either "${job#*:}" 0)" ''
 done

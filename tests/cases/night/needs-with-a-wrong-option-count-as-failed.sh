@@ -1,4 +1,4 @@
-# As needs-that-are-refused-for-their-stdout-count-as-failed, for a wrong option. The control's needs are too large.
+# As needs-that-make-no-output-count-as-failed, for a wrong option. The control's needs are too large.
 cluster 3
 cat >shot.sh <<END
 for f in 1 2 3; do

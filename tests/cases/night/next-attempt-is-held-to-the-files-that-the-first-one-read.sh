@@ -1,5 +1,5 @@
 # Shots read a plug-in only on the machine where they were submitted, which is then lost. Most of the others have an outdated one.
-# No shot succeeds with frames of two versions. Control: the scripts are lost on another machine.
+# Every shot is finished where it is current. Control: the scripts are lost on another machine.
 plan='--cores 2 --tag 4=first' machines 6
 for n in 1 2 3 4 5 6; do
 	on $n mount -t tmpfs tmpfs /opt
@@ -22,5 +22,5 @@ await ls {1..8}/halfway &>/dev/null
 on "$lost" vp cluster kill "$lost"
 for shot in {1..8}; do
 	try "shot$shot" 30 on 1 sh -c "vp wait ${job[shot]} && cat $shot/frame.*"
-	expect_or_failure "current current current current" 'a machine was passed over'
+	expect 0 "current current current current"
 done

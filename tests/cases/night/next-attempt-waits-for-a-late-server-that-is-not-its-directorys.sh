@@ -2,6 +2,7 @@
 # It goes on, or the guide lists it among those to resume. Control: the file server is back first.
 machines 4
 file_server 1 2 3 4
+mark 1 /mnt/files
 mkdir server/shot
 echo scene >server/shot/scene
 job=$(on 1 vp run --detach --retry 3 --output log -c '[ $VP_ATTEMPT != 1 ] || { : >begun; sleep 1000; }; cat files/shot/scene')

@@ -1,6 +1,6 @@
 # A transient machine's daemon gets SIGTERM while the farm is full. The frame that allows eviction gets its signal, saves its work
 # and exits with 0, which does not count. It may resume elsewhere. One with `--retry 0` is run again too, but afresh, since its
-# input has changed. One with neither gets SIGTERM and gives 143.
+# input has changed. One with neither gets SIGTERM and gives 143, so the job gives 1.
 # The script was submitted there, and survives. Control: the same by `vp drain --deadline`.
 plan='--cores 1,1,1,3 --transient 4' machines 4
 sed -i '1i stop_timeout = 8' /run/farm/198.18.0.4/private/node-4.toml
@@ -37,4 +37,4 @@ within 12 grep -qs 143 statuses || fail "the plain frame has not given 143: $(ca
 touch go
 try wait 30 on 1 vp wait "$(cat job)"
 seen=$(grep -v filler log | sort | paste -sd,)/$(paste -sd, statuses)/$status
-[ "$seen" = 'evicted made 2 1,evicted saved,plain terminated,retried made 2 0,retried terminated/143,0,0/0' ] || fail "$seen"
+[ "$seen" = 'evicted made 2 1,evicted saved,plain terminated,retried made 2 0,retried terminated/143,0,0/1' ] || fail "$seen"

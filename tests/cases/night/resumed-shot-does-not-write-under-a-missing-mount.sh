@@ -2,6 +2,7 @@
 # give 0 with its picture in the bare mount point. Control: the mounts stay.
 machines 3
 file_server 1 2 3
+mark 1 /mnt/files
 job=$(on 1 env -C files vp run --detach --retry 0 --output /mnt/log -c '[ $VP_ATTEMPT != 1 ] && need -o picture sh -c "echo rendered >picture"')
 on 1 vp wait "$job" || true
 for n in 1 2 3; do trigger on $n umount --lazy files; done

@@ -2,6 +2,7 @@
 # others mount the server. It waits, and its picture is on the server. Control: the others have mounted it by then.
 machines 4
 file_server 4
+mark 4 /mnt/files
 job=$(on 4 env -C files VP_NODE=4 vp run --detach --retry 0 --output /mnt/log -c '[ $VP_ATTEMPT != 1 ] && echo rendered >picture')
 on 1 vp wait "$job" || true
 on 4 vp cluster kill 4

@@ -3,6 +3,7 @@
 machines 4
 mkdir -p server/show/shot files/show
 file_server 1 2 3 4
+mark 1 /mnt/files/show
 job=$(on 4 env -C files/show/shot vp run --detach --retry 0 -c '[ $VP_ATTEMPT != 1 ] && echo rendered >picture')
 on 1 vp wait "$job" || true
 for n in $(either '1 2 3 4' ''); do

@@ -3,11 +3,12 @@
 plan='--tag 2=far' machines 3
 file_server 1 2 3
 cat >frame <<'END'
-import os, sys, time
+import ctypes, fcntl, os, sys, time
+libc = ctypes.CDLL(None)
 end, lines, after = time.time() + float(sys.argv[1]), 0, 50
 while after:
     lines += os.write(1, b"tile\n") // 5
-    is_real = os.fstatvfs(1).f_blocks != 0
+    is_real = libc.fcntl(1, fcntl.F_GETPIPE_SZ) < 0
     after -= is_real or time.time() > end
 print(lines, is_real, file=sys.stderr)
 END
@@ -18,7 +19,7 @@ for how in '>' '>>'; do
 	echo "$is_real $((lines - $(grep -cx tile files/own)))"
 	for try in $(seq 20); do
 		rm files/own
-		eval "$need python3 -Sc 'import os; print(os.fstatvfs(1).f_blocks != 0)' $how files/own"
+		eval "$need python3 -Sc 'import ctypes, fcntl; print(ctypes.CDLL(None).fcntl(1, fcntl.F_GETPIPE_SZ) < 0)' $how files/own"
 		! grep True files/own || break
 	done
 	rm files/own

@@ -8,7 +8,10 @@ import fcntl, os, subprocess, threading, time
 def say(text):
     os.write(1, f"{text}\n".encode())
 def kind():
-    return "real" if os.fstatvfs(1).f_blocks else "proxy"
+    try:
+        return fcntl.fcntl(1, fcntl.F_GETPIPE_SZ) and "proxy"
+    except OSError:
+        return "real"
 def wait_for(name):
     while not os.path.exists(name):
         time.sleep(0.02)

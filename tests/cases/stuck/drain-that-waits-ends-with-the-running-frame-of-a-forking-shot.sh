@@ -1,9 +1,15 @@
-# A dash script renders one frame after another, each in a subshell that keeps a cache on its machine's own disk and removes it at its end.
-# `vp drain --wait` waits for the frame that is running, and not for the whole shot. Control: the cache is on the shared disk.
-machines_with_disks 4
-cache=$(either ssd/cache cache)
-printf '#!/bin/sh\nuntil [ -e go ]; do (echo >%s; hostname; sleep 3; rm %s); done\n' $cache $cache >shot
-chmod +x shot
+# A dash script renders one frame after another, each in a subshell whose renderer listens on a TCP port.
+# `vp drain --wait` waits for the frame that is running, and not for the whole shot. Control: it listens on nothing.
+machines 4
+cat >render <<END
+#!/usr/bin/python3
+import os, socket, time
+$(trigger echo 'port = socket.create_server(("127.0.0.1", 0))')
+print(socket.gethostname(), flush=True)
+time.sleep(3)
+END
+printf '#!/bin/sh\nuntil [ -e go ]; do (./render); done\n' >shot
+chmod +x shot render
 start shot on 4 vp run --place here ./shot
 await said shot render4
 try drain 12 on 1 vp drain --wait 4

@@ -2,7 +2,7 @@
 # mounted everywhere. The other three have a majority of etcd, so they go on, and run a job. Control: none crashes.
 install -dm1777 export; mkdir scratch
 ip link add name switch up type bridge
-vp cluster plan /run/farm 198.18.0.{1,2,3,4} --scratch /mnt/scratch >/dev/null
+unshare --mount sh -c 'mount --bind export scratch && vp cluster plan /run/farm "$@" --scratch /mnt/scratch' - 198.18.0.{1,2,3,4} >/dev/null
 for n in 1 2 3 4; do machine $n; on $n mount -t tmpfs tmpfs scratch; done
 for n in 1 2 3 4; do start up$n on $n vp cluster up; done
 for n in 1 2 3 4; do finish up$n 15; done

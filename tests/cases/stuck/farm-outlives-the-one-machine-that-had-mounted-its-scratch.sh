@@ -2,7 +2,7 @@
 # crashes, and the others then get their mount. They have a majority of etcd, so they go on, and run a job. Control: none crashes.
 install -dm1777 export/scratch; mkdir nfs
 ip link add name switch up type bridge
-vp cluster plan /run/farm 198.18.0.{1,2,3,4} --scratch /mnt/nfs/scratch >/dev/null
+unshare --mount sh -c 'mount --bind export nfs && vp cluster plan /run/farm "$@" --scratch /mnt/nfs/scratch' - 198.18.0.{1,2,3,4} >/dev/null
 for n in 1 2 3 4; do machine $n; done
 on 4 mount --bind export nfs
 for n in 1 2 3 4; do start up$n on $n vp cluster up; done

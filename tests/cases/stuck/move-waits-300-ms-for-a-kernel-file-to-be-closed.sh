@@ -1,5 +1,4 @@
-# A JVM keeps looking at its cgroup's files. So a program that holds a file of the kernel's is given 300 ms to close it
-# before its move is refused. Load can only make that longer.
+# A program that holds a file in /proc is given 300 ms to close it before its move is refused. Load can only make that longer.
 cluster 2
 export VP_NODE=1
 start job vp run --place here python3 -c 'import os; held = open("/proc/meminfo"); print(os.getpid(), flush=True)

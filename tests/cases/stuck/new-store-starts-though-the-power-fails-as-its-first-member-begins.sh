@@ -3,11 +3,16 @@
 cluster 1
 vp cluster down --keep
 log=$VP_CLUSTER/private/etcd3.data/member/wal/0000000000000000-0000000000000000.wal
-serve() { start "etcd$1" env -C "$VP_CLUSTER/private" vp cluster etcd "etcd$1.json"; }
+serve() { start "etcd$1" env -C "$VP_CLUSTER/private" PATH="${2:-$PATH}" vp cluster etcd "etcd$1.json"; }
 has_entries() { grep -qa peerURLs "$log"; }
+install -D /dev/stdin slow/etcd <<END
+#!/bin/sh
+exec sleep 100
+END
 cut_power() {
-	rm -rf "$VP_CLUSTER"/private/etcd?.data
-	for n in 1 2 3; do serve $n; done
+	vp cluster found >/dev/null
+	for n in 1 2; do serve $n "/mnt/slow:$PATH"; done
+	serve 3
 	until [ -e "$log" ]; do :; done
 	! control || await has_entries
 	kill -KILL "${pid_of[etcd3]}" "${pid_of[etcd2]}" "${pid_of[etcd1]}"

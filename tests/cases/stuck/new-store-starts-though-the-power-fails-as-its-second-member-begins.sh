@@ -3,12 +3,19 @@
 cluster 1
 vp cluster down --keep
 log_of() { echo "$VP_CLUSTER/private/etcd$1.data/member/wal/0000000000000000-0000000000000000.wal"; }
-serve() { start "etcd$1" env -C "$VP_CLUSTER/private" vp cluster etcd "etcd$1.json"; }
+serve() { start "etcd$1" env -C "$VP_CLUSTER/private" PATH="${2:-$PATH}" vp cluster etcd "etcd$1.json"; }
 has_entries() { grep -qa peerURLs "$(log_of "$1")"; }
 log=$(log_of 2)
+install -D /dev/stdin slow/etcd <<END
+#!/bin/sh
+case \$2 in *etcd1.json) exec sleep 100 ;; esac
+until grep -qsa peerURLs $(log_of 3); do sleep 0.01; done
+exec $(command -v etcd) "\$@"
+END
 cut_power() {
-	rm -rf "$VP_CLUSTER"/private/etcd?.data
-	for n in 1 2 3; do serve $n; done
+	vp cluster found >/dev/null
+	for n in 1 2; do serve $n "/mnt/slow:$PATH"; done
+	serve 3
 	until [ -e "$log" ]; do :; done
 	! control || await has_entries 2
 	kill -KILL "${pid_of[etcd2]}" "${pid_of[etcd3]}" "${pid_of[etcd1]}"

@@ -3,11 +3,7 @@
 cluster 1
 store snapshot save /mnt/backup.db
 vp cluster down --keep
-for n in 1 2 3; do # The members' IDs, and so their order, follow from this token and from their addresses.
-	jq '."initial-cluster-token" = "a"' "$VP_CLUSTER/private/etcd$n.json" >settings
-	cat settings >"$VP_CLUSTER/private/etcd$n.json"
-	restore_store /mnt/backup.db $n
-done
+for n in 1 2 3; do restore_store /mnt/backup.db $n; done
 serve() { start "etcd$1" env -C "$VP_CLUSTER/private" vp cluster etcd "etcd$1.json"; }
 for n in 1 2; do serve $n; done
 sleep 3

@@ -1,5 +1,5 @@
 # One snapshot is restored on all three etcd members, as operations.md says. The second to start fails just then, and comes back with an
-# empty disk. Two members still have the snapshot, so the store returns. Control: it comes back with the disk that it had.
+# empty disk. Two members still have the snapshot, so the store returns on one command, which it names. Control: it comes back with the disk that it had.
 cluster 1
 store put /only-record here
 store snapshot save /mnt/backup.db
@@ -17,5 +17,6 @@ sleep 1
 rm /dev/shm/vproc-*-"etcd$n"* # A reboot empties /dev/shm.
 trigger rm -r "$VP_CLUSTER/private/etcd$n.data"
 serve $n
-has_record() { store --command-timeout 1s get /only-record 2>/dev/null | grep -qx here; }
+trigger vouch_as_asked "etcd$((6 - first - n))"
+has_record() { env -C "$VP_CLUSTER/private" etcdctl --endpoints "unix://etcd$n:2379" --command-timeout 1s get /only-record 2>/dev/null | grep -qx here; }
 within 15 has_record || fail "etcd has no majority: $(grep -h '^vp' "etcd$n.err" | tail -n 1)"

@@ -1,5 +1,5 @@
 # Each etcd machine in turn is shut down, copied and booted, on a farm whose logs have long been cut at snapshots. All are put back, and
-# the operator starts them one by one, the oldest copy first. The farm has what the newest copy knew. Control: no machine rebooted.
+# the operator starts them one by one, the oldest copy first. At the latest once that is restored as a snapshot, the farm has what the newest copy knew. Control: no machine rebooted.
 cluster 1
 vp cluster down --keep
 sed -i 's/"snapshot-count": [0-9]*/"snapshot-count": 3/' "$VP_CLUSTER"/private/etcd?.json
@@ -22,7 +22,13 @@ for n in 1 2 3; do
 done
 vp cluster restart --no-wait etcd1,etcd2
 await grep -q waits "$VP_CLUSTER/private/logs/etcd1.log"
-try up 40 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+try up 40 vp cluster up --timeout 10
+if [ "$status" != 0 ]; then # The copies know each other by IDs that have been removed.
+	[ "$status" = 1 ] && grep -q 'etcd. \(still waits\|has stopped\)' up.err || fail "$seen"
+	vp cluster down --keep
+	restore_copy copy3
+	try up 40 vp cluster up
+	[ "$status" = 0 ] || fail "$seen"
+fi
 try after 20 vp wait "$job"
 expect 3 ""

@@ -1,6 +1,6 @@
 # A power cut damages one etcd machine's disk: the end of its log and a page of its database read as zeros. The other two disks are whole,
 # so the store returns with every status, at the latest once the damaged member is emptied, as operations.md says.
-# Control: only the database is damaged.
+# If it is emptied while all are down, the other two must be vouched for. Control: only the database is damaged.
 cluster 1
 job=$(vp run -d -c 'exit 7')
 try before 20 vp wait "$job"
@@ -27,12 +27,13 @@ if ! within 5 store --command-timeout 1s endpoint health 2>/dev/null; then
 	mv etcd3.err damaged.err
 	rm -r "$VP_CLUSTER/private/etcd3.data"
 	serve 3
+	within 15 grep -q 'run: vp cluster vouch' etcd1.err etcd2.err || fail "no member says what to do"
+	vouch_for 1 2
 	within 12 store --command-timeout 1s endpoint health 2>/dev/null || fail "etcd has no majority, though two disks are whole: $(tail -qn 1 etcd[12].err)"
 fi
 for n in 1 2 3; do kill -KILL -- "-${pid_of[etcd$n]}"; done
 sleep 1
 rm -r "$VP_CLUSTER/private/etcd3.data"
-try up 30 vp cluster up
-[ "$status" = 0 ] || fail "$seen"
+up_after vouch_for 1 2
 try after 20 vp wait "$job"
 expect 7 ""

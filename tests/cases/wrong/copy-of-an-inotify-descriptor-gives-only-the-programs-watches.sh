@@ -1,6 +1,6 @@
-# A frame reads its inotify events through a copy of the descriptor, while its child appends to a far log. Each event names the frame's watch.
-# Control: the script does not have the log open.
-plan='--tag 2=second' machines 2
+# A frame reads its inotify events through a copy of the descriptor, while its child appends to a shared log. Each event names the frame's watch.
+# The control runs on plain Linux.
+machines 2
 caching='' file_server 1 2
 mkdir server/logs
 : >server/logs/log
@@ -20,5 +20,5 @@ while select.select([events], [], [], 4)[0]:
         data = data[16 + size:]
 print(*sorted(heard))
 END
-try job 30 on 1 vp run -c "$(either 'exec 3>>files/logs/log' :); need -t second python3 frame.py 3>&-"
+try job 30 on 1 $(either 'vp run --place here' "env PATH=/mnt/lib/plain:$PATH sh") -c "exec 3>>files/logs/log; python3 frame.py 3>&-"
 expect 0 own

@@ -1,4 +1,4 @@
-# A need with -o resumes only if its own earlier attempts wrote every file that is there. So does one inside a need that
+# A need with -o resumes only if its own checkpoint folder holds something. So does one inside a need that
 # has been evicted: a frame that never began must not go on from yesterday's picture. Control: nothing is evicted.
 cluster 3
 cat >render <<'END'

@@ -12,7 +12,7 @@ for node in 1 2 3 4; do
 	sleep 2.5
 	trigger vp cluster resume $node
 	finish metrics 20
-	if [ "$status" = 0 ] && grep "^vproc_node_cores_held{node=\"$worker\"} 0" metrics.out >line; then fail "it gave 0, and $(cat line)"; fi
+	if [ "$status" = 0 ] && grep "^vproc_node_cores_held{node=\"$worker\",machine=.*} 0" metrics.out >line; then fail "it gave 0, and $(cat line)"; fi
 	await is_full
 	sleep 1
 done

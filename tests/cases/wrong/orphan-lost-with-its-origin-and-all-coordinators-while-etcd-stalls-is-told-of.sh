@@ -1,5 +1,6 @@
 # If node failure killed any of a job's processes, `vp run` ends by saying so. That holds for an orphan whose node crashes together
-# with every coordinator while etcd stalls, though the job was started on that node. Control: the coordinators live.
+# with every coordinator while etcd stalls, though the job was started on that node. The orphan might
+# have been a need, so the job does not give 0. Control: the coordinators live.
 cluster 9
 coordinators=$(vp nodes --json | jq '.[] | select(.role == "coordinator").node')
 read -r home lost _ < <(vp nodes --json | jq -r '[.[] | select(.role != "coordinator").node] | join(" ")')
@@ -18,5 +19,5 @@ trigger vp cluster restart $coordinators >/dev/null
 touch go
 finish job 60
 [ "$status" != none ] || fail "set-up: $seen"
-grep -q 'node failure' job.err || fail "$seen"
+grep -q 'node failure' job.err && [ "$status" = "$(either 1 0)" ] || fail "$seen"
 vp jobs --json | jq -e '.[0] | has("lost") and .lost != false' >/dev/null || fail "vp jobs says that nothing was lost"

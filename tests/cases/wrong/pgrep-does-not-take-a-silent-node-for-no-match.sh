@@ -23,4 +23,4 @@ sleep 2
 vp cluster resume etcd1 etcd2
 touch over
 finish shot 30
-expect_or_failure 'rendered published' 'did not answer'
+expect 0 'rendered published'

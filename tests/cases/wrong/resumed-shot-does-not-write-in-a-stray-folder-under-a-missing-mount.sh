@@ -2,6 +2,7 @@
 # the same name under the bare mount point. The resumed shot puts no picture there. Control: there is no such folder.
 machines 3
 file_server 3
+mark 3 /mnt/files
 mkdir -m777 server/shot
 trigger mkdir -m777 files/shot
 job=$(on 3 env -C files/shot vp run --detach --retry 0 --output /mnt/log -c '[ $VP_ATTEMPT != 1 ] && echo rendered >picture')

@@ -1,4 +1,5 @@
-# A job reserves room for its picture with `fallocate /dev/stdout`, and its node fails once it has written. The picture has only the next attempt's bytes.
+# A job reserves room for its picture with `fallocate /dev/stdout`, and its node fails once it has written. The picture has only the next attempt's bytes,
+# or the job fails and says why.
 # Control: it reserves no room.
 cluster 4
 start job sh -c 'exec "$@" >picture' sh vp run --retry 1 -c "$(either 'fallocate -l 20 /dev/stdout' :)"'
@@ -6,4 +7,5 @@ start job sh -c 'exec "$@" >picture' sh vp run --retry 1 -c "$(either 'fallocate
 await test -s node
 vp cluster kill "$(cat node)"
 finish job 15
-[[ $status != 0 || $(tr -d '\0\n' <picture) = 2 ]] || fail "the picture has '$(tr -d '\0\n' <picture)', and $seen"
+[[ $status != 0 && $(<job.err) = *'cannot be cut back'* || $status = 0 && $(tr -d '\0\n' <picture) = 2 ]] ||
+	fail "the picture has '$(tr -d '\0\n' <picture)', and $seen"

@@ -1,5 +1,5 @@
 # In `vp run need --retry 1 render >picture`, the file has nothing but the failed attempt's output. So it is cut back, as
-# when the script makes that redirection, or else the job fails.
+# when the script makes that redirection.
 cluster 1
 install /dev/stdin render <<'END'
 #!/bin/sh
@@ -8,4 +8,4 @@ echo top
 END
 try shot 20 sh -c "vp run -c 'need --retry 1 --on fail ./render $(either "' >picture" ">picture'")"
 output=$(paste -sd' ' picture) seen+=", and the picture is '$output'"
-expect_or_failure 'top bottom' 'its streams cannot be put back'
+expect 0 'top bottom'

@@ -1,6 +1,6 @@
 # Programs begin on a farm where no mount caches, so that their looks at paths cost no stop. Then the machines' mounts change under them.
 # They see a frame's file through a new mount that caches, as do their older threads, their children, and one with a filter of its own.
-# They can still move. When their machine loses that mount, they do not take it for empty. Control: the mount is there from the start.
+# They can still move. When their machine loses that mount, their jobs fail, and do not take it for empty. Control: the mount is there from the start.
 plan='--tag 2=far' machines 2
 cat >script <<'END'
 import ctypes, os, resource, subprocess, sys, threading, time
@@ -33,6 +33,7 @@ ways=(plain filtered moved)
 for way in "${ways[@]}"; do start "$way" on 1 bash -o pipefail -c "vp run --place here python3 -S script $way 2>&1 | cat"; done
 for way in "${ways[@]}"; do await said "$way" seen; done
 caching='' trigger file_server 1 2
+mark 1 /mnt/files
 sleep 1
 touch mounted
 for way in "${ways[@]}"; do await test -s "$way.pid"; done
@@ -43,6 +44,6 @@ touch unmounted
 for way in "${ways[@]}"; do
 	finish "$way" 20
 	wanted="$(either unseen seen) True True True True"
-	control || [ "$way" = moved ] || wanted='unseen True True True vp: machine 198.18.0.1, unlike machine 198.18.0.2, lacks the mount'
-	[[ $output = "$wanted"* ]] || fail "$seen"
+	control || [ "$way" = moved ] || wanted='unseen True True True *vp: a machine lacks the shared folder /mnt/files'
+	[[ $output = $wanted* && ($wanted != *lacks* || $status != 0) ]] || fail "$seen"
 done

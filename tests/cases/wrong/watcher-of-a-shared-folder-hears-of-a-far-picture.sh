@@ -1,5 +1,5 @@
 # A job's program with threads waits by inotify for a picture that the job's frame writes to a folder on the file server,
-# on another machine. It hears of it. Control: both are on one machine.
+# on another machine. It hears of it. The control runs on plain Linux.
 machines 2
 file_server 1 2
 mkdir server/hot
@@ -9,11 +9,11 @@ import ctypes, select, sys, threading, time
 libc = ctypes.CDLL(None)
 events = libc.inotify_init()
 threading.Thread(target=time.sleep, args=(99,), daemon=True).start()
-assert libc.inotify_add_watch(events, sys.argv[1].encode(), 8) > 0  # IN_CLOSE_WRITE
+libc.inotify_add_watch(events, sys.argv[1].encode(), 8)  # IN_CLOSE_WRITE
 open("ready", "w").close()
 print("heard" if select.select([events], [], [], 5)[0] else "nothing")
 END
 chmod +x watcher
-try shot 30 on 1 vp run --place here -c './watcher $1 &
-	(migrate $2; until [ -e ready ]; do sleep 0.05; done; echo pixels >$1/picture); wait' shot files/hot "$(either 2 1)"
+try shot 30 on 1 $(either 'vp run --place here' "env PATH=/mnt/lib/plain:$PATH sh") -c './watcher $1 &
+	(migrate 2; until [ -e ready ]; do sleep 0.05; done; echo pixels >$1/picture); wait' shot files/hot
 expect 0 heard

@@ -1,6 +1,6 @@
-# A watcher forks and ends, and its child reads the events of an append to a far log. Each names the watch that the program made.
-# Control: the script does not have the log open.
-plan='--tag 2=second' machines 2
+# A watcher forks and ends, and its child reads the events of an append to a shared log. Each names the watch that the program made.
+# The control runs on plain Linux.
+machines 2
 caching='' file_server 1 2
 mkdir server/logs
 : >server/logs/log
@@ -21,5 +21,5 @@ while select.select([events], [], [], 4)[0]:
         data = data[16 + size:]
 print(*sorted(heard))
 END
-try job 30 on 1 vp run -c "$(either 'exec 3>>files/logs/log' :); need -t second sh -c 'python3 frame.py | cat' 3>&- | cat"
+try job 30 on 1 $(either 'vp run --place here' "env PATH=/mnt/lib/plain:$PATH sh") -c "exec 3>>files/logs/log; sh -c 'python3 frame.py | cat' 3>&- | cat"
 expect 0 own

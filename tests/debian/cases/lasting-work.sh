@@ -4,7 +4,7 @@
 folder /v4
 install /dev/stdin frame <<'EOF'
 #!/bin/bash
-trap 'echo half >$1.out; exit 0' USR1
+trap 'echo half | tee $1.out >"$VP_CHECKPOINT/half"; exit 0' USR1
 exec 3<$1.scene
 read -r first <&3
 echo $1:$VP_RESUME >>begun
@@ -41,7 +41,7 @@ touch go
 on 1 vp undrain 4
 check 'the shot' '0: ' "$(outcome ann timeout 200 vp wait "$job")"
 check 'the resumed shot' '0: ' "$(outcome ann timeout 200 vp wait "$(ann vp resume "$other")")"
-check 'the second runs' 'killed:1 rewritten:1 signalled:1' "$(begun)"
+check 'the second runs' 'killed:1 rewritten:0 signalled:1' "$(begun)"
 check 'the pictures' 'oldold oldold NEWNEW oldold' "$(cat {killed,parked,rewritten,signalled}.out | xargs)"
 
 echo more >parked.map

@@ -15,7 +15,7 @@ install_on() {
 for n in $machines; do install_on "$n" & installing+=($!); done
 for pid in "${installing[@]}"; do wait "$pid"; done
 export FOLDER=/root
-on 1 vp cluster plan farm render{1..4} --scratch /v4/scratch --lease-ms 20000 --cores 2 --memory 1G --tag 2-4=far --tag 2=second --tag 3=third --tag 4=fourth
+on 1 vp cluster plan farm render{1..4} --scratch /v4/scratch --counts-changes --lease-ms 20000 --cores 2 --memory 1G --tag 2-4=far --tag 2=second --tag 3=third --tag 4=fourth
 for n in $machines; do
 	cp -a "/machines/render1/root/farm/render$n" "/machines/render$n/root"
 	on "$n" vpd-setup "render$n"

@@ -2,13 +2,14 @@
 import contextlib
 import itertools
 import os
+import re
 import shutil
 import signal
 import socket
 import threading
 import time
 
-from .clients import canaries, output_of
+from .clients import WAYS_TO_LOSE, ask_for_tag, canaries, finish_pictures, new_shot, output_of, submit
 from .farm import ARTIST, CUT_PORT, ETCD, ETCD_PORT, KEPT_PORT, LICENCE_SERVER, STRANGER
 from .nemesis import Nemesis
 from .record import now
@@ -80,6 +81,15 @@ class Trials(Nemesis):
 
     def plot_stopped_script(self, draw):
         return [(0, self.lose_a_stopped_script, {})]
+
+    def plot_lost_frames(self, draw):
+        return [(0, self.lose_frames, {})]
+
+    def plot_cut_painter(self, draw):
+        return [(0, self.cut_off_a_painter, {})] * (self.farm.rig == "machines")
+
+    def plot_forgotten(self, draw):
+        return [(0, self.forget_a_node, {})]
 
     def add_canaries(self, draw):
         """A signal can be timed only if the node of its job's client is known."""
@@ -339,6 +349,49 @@ class Trials(Nemesis):
                 job.kill("CONT")
                 self.world.ask(draw, "wait", "--json", job.job, about=job.number, seconds=PATIENCE_SECONDS)
         job.finish(5, "output")
+
+    def lose_frames(self, draw):
+        """A script of each kind loses a running frame, and keeps its own node."""
+        for shell, options in zip(draw.choices(("vsh", "bash"), k=len(WAYS_TO_LOSE)), WAYS_TO_LOSE):
+            place = self.world.place(draw, 0, 1)
+            job = Job(self.world, draw, "losses", shell, options=[*options, "--place", "here"], movable=None, place=place)
+            if job.until(lambda: any(" runs " in line for line in job.lines), PATIENCE_SECONDS):
+                rows = self.world.ask(draw, "ps", "--json", "--job", job.lines[0].split()[-1]).rows
+                for node in [row["node"] for row in rows or () if row["node"] != place[1]][-1:]:
+                    with self.fault("sigkill", out=[node], doomed=[node], crashed=[node]):
+                        self.farm.send([self.farm.pid_of(node)], signal.SIGKILL)
+                        self.farm.restart(node)
+            self.world.lingering.append(self.world.thread(job.finish, 30, "finished"))
+
+    def cut_off_a_painter(self, draw):
+        """A machine is cut from the farm and the file server with half a picture in its cache, and returns after the retry has finished it."""
+        job = submit(self.world, draw, "pictures", new_shot())
+        end = now() + PATIENCE_SECONDS
+        while not (homes := re.findall(r"home (\d+)\n", output_of(job))) and now() < end:
+            time.sleep(0.1)
+        for machine in [self.farm.machine_of[int(node)] for node in homes[:1]]:
+            time.sleep(0.8)
+            with self.fault("cut", out=self.farm.members_on(machine), doomed=self.farm.nodes_on(machine), hindered=[machine]) as number:
+                with self.dropping(number, f"iifname port{machine}", f"oifname port{machine}"):
+                    time.sleep(SETTLING_SECONDS + 3)
+        self.world.lingering.append(self.world.thread(finish_pictures, job))
+
+    def forget_a_node(self, draw):
+        """A node dies and is forgotten, while processes that were born there live on. Then it joins as a new one."""
+        world, node = self.world, self.aim(draw, "home")
+        world.insist(draw, "tag", node, "+former")
+        world.ask(draw, "forget", node, step="forget the living", node=node)
+        with self.fault("forgotten", out=[node], doomed=[node], crashed=[node]):
+            self.farm.crash(node)
+            end = now() + PATIENCE_SECONDS
+            while not (is_gone := world.ask(draw, "forget", node).status == 0) and now() < end:
+                time.sleep(0.5)
+            if is_gone:
+                world.ask(draw, "nodes", "--json", step="forgotten", node=node)
+            self.farm.restart(node)
+        if is_gone:
+            ask_for_tag(world, draw, "former", node, "untagged")
+        world.insist(draw, "tag", node, "-former")
 
     def reclaim_a_node(self, draw):
         """A coordinator's node comes back as a transient one, starts shots, and loses power under them."""

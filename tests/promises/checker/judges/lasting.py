@@ -74,11 +74,12 @@ def needs_are_skipped_only_if_all_is_the_same(story, findings):
     for job in story.of_script("whims"):
         for name, word, value in job.data:
             if word in ("runs", "gave"):
-                findings.expect(184, value == ("0" if word == "runs" else "2"), f"{job}: '{name} {word} {value}'" + ending_of(story, job))
+                findings.expect(184, value == "0", f"{job}: '{name} {word} {value}'" + ending_of(story, job))
         if job.data and job.data[-1][1:] == ["ends", "new"]:
             resumed = [words[1:] for words in job.data].index(["begins", "new"])
             ran = {name for name, word, _ in job.data[resumed:] if word == "runs"}
             is_spared = "steady" not in ran or story.faults_in(job.start, job.gone)
+            findings.expect(184, "captured" in ran, f"{job}: once resumed, it printed {job.data[resumed:]}" + ending_of(story, job))
             findings.expect(174, ran >= {"argument", "variable", "directory"} and is_spared and ["signalled", "ended", "124"] in job.data[resumed:],
                             f"{job}: once resumed, it printed {job.data[resumed:]}" + ending_of(story, job))
 
@@ -194,3 +195,64 @@ def sick_machines_cost_few_frames(story, findings):
             failed, most = sum(report.status == 1 for report in job.reports), len(job.facts["bad"]) * story.settings["cores"] + 3
             findings.expect(180, failed <= most,
                             f"{job}: the nodes {job.facts['bad']} failed {failed} frames, and {most} are allowed" + ending_of(story, job))
+
+
+def attempts_finished(job):
+    """For each attempt of losses.sh that began, the frames that reached their end."""
+    marks = [line.split() for line in (job.file("finished") or "").splitlines()]
+    return {words[0]: sorted(frame for attempt, frame in marks if attempt == words[0]) for words in job.data if words[1] == "begins"}
+
+
+@judge(187)
+def a_lost_need_never_gives_0(story, findings):
+    for job in story.of_script("losses"):
+        if not job.told_its_end or not (finished := attempts_finished(job)):
+            continue
+        last, evidence = list(finished)[-1], f"{job}: its attempts finished the frames {finished}" + ending_of(story, job)
+        has_lost = finished[last] != list("1234")
+        if "--allow-loss" in job.words:  # Only another loss, such as that of its output or its script, may then fail it.
+            findings.expect(187, len(finished) == 1 and "a need was lost" not in job.complaints, evidence)
+        elif job.status == 0:
+            findings.expect(187, not has_lost, evidence)
+        elif "--retry" in job.words and job.status == 1 and "a need was lost" in job.complaints:
+            findings.expect(187, last == "4", evidence)
+        else:
+            findings.saw(187, has_lost)
+        if not story.faults_in(job.start, job.end):
+            findings.expect(187, job.status == 0 and len(finished) == 1, evidence)
+    for job in story.of_script("needs", "tally", "sick", "hogs", "steered"):  # Each child of these scripts is a need.
+        lost = [report.pid for report in job.reports if report.line.who == "root" and report.reason == "killed by node failure"]
+        if lost and job.told_its_end:
+            findings.expect(187, job.status != 0, f"{job}: node failure killed its needs {lost}" + ending_of(story, job))
+
+
+@judge(188)
+def pictures_stay_whole(story, findings):
+    """All of a picture's rows are of one run."""
+    for job in story.of_script("pictures"):
+        if any(call.rows and call.rows[0].get("status") == 0 and not call.facts.get("killed") for call in job.about if call.words[0] == "wait"):
+            for note in job.noted("pictures"):
+                for name in (f"picture{k}" for k in range(1, 5)):
+                    text = note["texts"].get(name, "")
+                    findings.expect(188, text == "".join(f"{text.partition(' ')[0]} {row}\n" for row in range(1, 7)),
+                                    lambda: f"{job} gave 0, and {note['when']} {name} was {text!r}" + ending_of(story, job))
+
+
+@judge(189)
+def checkpoints_hold_their_own_work(story, findings):
+    """A step that an attempt has said it kept is owed to the next, unless its machine's cache was lost with it."""
+    for job in story.of_script("progress"):
+        for name in ("steady", "saved", "failing"):
+            lines, kept = [words[1:] for words in job.data if words[0] == name], 0
+            evidence = f"{job}: '{name}' printed {lines}" + ending_of(story, job)
+            for word, attempt, *rest in lines:
+                kept += word == "kept"
+                if word != "found" or len(rest) != 4:
+                    continue
+                resume, files, scene, steps = rest
+                findings.expect(189, resume == str(int(files != "0")) and set(steps.split(",")) <= {scene, "-", ""}, evidence)
+                if not story.faults_in(job.start, job.end):
+                    if name == "failing":
+                        findings.expect(189, files == "01"[(int(attempt) - 1) % 2], evidence)
+                    elif name == "steady":
+                        findings.expect(189, steps.count(",") >= kept, evidence)

@@ -1,0 +1,1 @@
+vproc_library(frames USES vproc_mounts vproc_room vproc_streams libxxhash.a)

@@ -1,0 +1,81 @@
+// A job that is killed must end at once, even if its programs' writes wait for a stalled mount. So its record
+// names each node where they do, and its next attempt waits until that has flushed them, or has died.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/lifetime.h"
+#include "jobs/ledger.h"
+#include "link/post.h"
+#include "vproc/kernel.h"
+
+namespace vproc {
+
+class KilledWrites {
+ public:
+  using Flush =
+      std::function<bool(JobId job, std::function<void()> done)>;  // As room::Flushes::Hooks has it.
+  KilledWrites(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Ledger& ledger, Flush flush);
+
+  std::function<std::optional<std::string>(const JobRecord& detached)> directory_of = [](const JobRecord&) {
+    return std::nullopt;
+  };
+
+  void on_leaving(const Vproc& program);  // A real one, which is ending or moving.
+  // For the node that is to start the next attempt, which asks again until this is false.
+  // Of an attempt that has not ended, any node may have such writes.
+  bool hold_back_successor(const JobRecord& last);
+  // Such a job that holds back a new one. If its writes turn out to have landed,
+  // `forget` it and ask again.
+  std::optional<JobId> find_obstacle(Uid user, std::string_view command, std::string_view directory) const;
+  void forget(JobId job);
+
+ private:
+  struct Ask;
+  struct Landed;
+  struct Unsent;
+  // From the first coordinator to every node, once for each job. One that joins later hears from the nodes
+  // that have the writes.
+  struct Warning {
+    static constexpr std::string_view name = "KilledJobsWritesWait";
+    JobId job;
+    Uid user{};
+    std::uint64_t command = 0;  // A digest.
+    // Likewise, of a detached job. It holds back whoever works there, since nobody may have seen its notice.
+    std::optional<std::uint64_t> directory;
+  };
+  struct Unflushed {
+    std::function<void()> let_job_end;  // Null once it may.
+    std::unique_ptr<Timer> patience;
+    bool has_more = false;  // Another program was killed since the flush began.
+  };
+  struct Answers {
+    bool follow_end = false;  // Of the job. Earlier ones say nothing of what was killed since.
+    std::set<NodeId> nodes;
+  };
+  void review_exits();
+  void begin_flush(JobId job);
+  void on_flushed(JobId job);
+  void warn(JobId job);
+  void tell_all(JobId job);
+  void note(const Warning& warning);
+  void warn_joiners(const NodeSet& joined);
+
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  Kernel& kernel_;
+  Ledger& ledger_;
+  Flush flush_;
+  std::map<JobId, Unflushed> unflushed_;
+  std::map<JobId, Answers> landed_;
+  std::deque<std::pair<Instant, Pid>> ending_;  // Each is stuck if it is still here by then.
+  std::deque<Warning> warnings_;                // The latest.
+  std::deque<JobId> told_;                      // By this node, to all. Likewise.
+  Timer exit_timer_{timers_, [this] { review_exits(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,342 @@
+#include "keeper/kept_frame.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/invariant.h"
+#include "room/kept_holds.h"
+#include "room/leases.h"
+
+namespace vproc::keeper {
+namespace {
+
+constexpr std::size_t longest_words = 4096;
+constexpr Duration ends_period = 100ms;
+constexpr Duration patience_with_flush = 500ms;
+constexpr Duration patience_with_keeper = 2s;
+
+bool is_left_to_core(int signal) {
+  return signal == SIGKILL || default_action(signal) == DefaultAction::stop;
+}
+
+bool has_fatal_signal(SignalMask signals) {
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((signals & bit_of(signal)) != 0 && default_action(signal) == DefaultAction::terminate) return true;
+  }
+  return false;
+}
+
+Status status_of(int wait_status) {
+  if (WIFEXITED(wait_status)) return Status::exited(WEXITSTATUS(wait_status));
+  return WCOREDUMP(wait_status) ? Status::dumped_core(WTERMSIG(wait_status))
+                                : Status::killed(WTERMSIG(wait_status));
+}
+
+}  // namespace
+
+KeptFrame::KeptFrame(Keepers& keepers, Program program)
+    : keepers_(keepers),
+      descriptors_(std::move(program.descriptors)),
+      words_(fmt::to_string(fmt::join(program.arguments, " ")).substr(0, longest_words)),
+      claims_(keepers.node_.timers(), keepers.streams_),
+      end_timer_(keepers.node_.timers(), [this] { self_->wake(); }) {
+  const Stream& input = descriptors_.get(STDIN_FILENO);
+  command_ = {.path = std::move(program.path),
+              .arguments = std::move(program.arguments),
+              .environment = std::move(program.environment),
+              .directory = std::move(program.directory),
+              .umask = program.umask,
+              .limits = std::move(program.limits),
+              .niceness = program.niceness,
+              .is_input_withheld = input == nullptr || input->kind() != Description::Kind::null,
+              .has_one_output = descriptors_.get(STDOUT_FILENO) == descriptors_.get(STDERR_FILENO)};
+}
+
+// With its node's life, the link closes and the frame freezes.
+KeptFrame::~KeptFrame() { keepers_.attended_.erase(this); }
+
+void KeptFrame::save(Writer& /*image*/, NodeId /*to*/) { INVARIANT(false, "a kept frame is being moved"); }
+
+void KeptFrame::begin() {
+  const Tenancy& tenancy = *Kernel::tenancy_of(*self_);
+  hold_ = tenancy.hold;
+  const bool goes_on = tenancy.leases.front().terms.keeping->left.has_value();
+  Command command = *std::exchange(command_, std::nullopt);
+  room::Room& room = keepers_.node_.room();
+  if (goes_on) {
+    link_ = keepers_.take_unattended(hold_);
+    if (link_ == nullptr) return self_->exit(Status::evicted());
+    take_over_signals(command);
+    used_before_ = link_->report().reading;
+    if (has_fatal_signal(link_->report().signals)) self_->note_disturbance();
+  } else {
+    take_over_signals(command);
+    auto started = keepers_.start_keeper(*self_, std::move(command));
+    if (!started && room.put_back(*self_, started.error())) return;
+    if (!started)
+      return fail(fmt::format("its keeper could not be started: {}", describe_errno(started.error())));
+    link_ = std::move(*started);
+  }
+  room.close_way_back(*self_);
+  keepers_.attended_.insert(this);
+  keepers_.hooks_.started();
+  link_->on_news = [this] { self_->wake(); };
+  attend();
+  renew_lease();
+}
+
+void KeptFrame::take_over_signals(Command& command) {
+  command.blocked = self_->blocked();
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    const Disposition disposition = self_->disposition(signal);
+    if (is_ignoring(disposition)) command.ignored |= bit_of(signal);
+    if (disposition == Disposition::ignored_in_background) deaf_in_background_ |= bit_of(signal);
+    if (!is_left_to_core(signal)) self_->set_disposition(signal, Disposition::caught);
+  }
+  self_->set_blocked(0);
+}
+
+void KeptFrame::renew_lease() {
+  link_->order.lease_end = keepers_.lease_end_;
+  link_->send();
+}
+
+// The keeper has the patience for the last renewal's running time, which is never more than its vigil's.
+void KeptFrame::attend() {
+  if (is_set_aside_ || told_to_end_at_) return;
+  const Duration ran = link_->report().ran;
+  using enum room::KeptHolds::Awaiter;
+  const room::KeptHolds::Awaiter awaiter = kept_holds().attend(*self_, ran);
+  const bool is_awaited = awaiter != nobody && !room::fate_of(*self_);
+  const Keeping& keeping = *Kernel::tenancy_of(*self_)->leases.front().terms.keeping;
+  link_->order.patience = is_awaited ? keeping.patience_after(ran) : Duration();
+  if (!is_awaited || !keepers_.is_stopping_ || link_->is_over()) return;
+  // A need on this node would start afresh. It leaves first, or is lost with us.
+  if (awaiter == heir && self_->ppid() != init_pid) return;
+  is_set_aside_ = true;
+  allow_running(false);
+}
+
+void KeptFrame::allow_running(bool may_run) {
+  is_busy_ = false;
+  if (link_ == nullptr) return;
+  link_->order.may_run = may_run;
+  link_->send();
+}
+
+void KeptFrame::once_stopped(std::function<void()> then) {
+  once_stopped_ = std::move(then);
+  on_woken_while_stopped();
+}
+
+void KeptFrame::on_woken_while_stopped() {
+  const bool is_frozen = link_ == nullptr || link_->is_obeyed();
+  if (once_stopped_ && is_frozen) std::exchange(once_stopped_, nullptr)();
+  if (is_set_aside_ && is_frozen) self_->exit(Status::node_failure());
+}
+
+void KeptFrame::run() {
+  if (once_stopped_) std::exchange(once_stopped_, nullptr)();
+  if (command_) begin();
+  if (link_ == nullptr) return;
+  pass_on_signals();
+  meter();
+  write_output();
+  if (!is_set_aside_) answer_questions();
+  if (self_->must_yield()) return;
+  if (link_->report().end) return conclude(*link_->report().end);
+  // The fate has its writes flushed before the next attempt.
+  if (link_->is_lost()) {
+    keepers_.node_.room().leases().end(hold_, self_->pid(), {Status::node_failure()});
+  } else if (is_set_aside_ && link_->is_obeyed() && !link_->report().output) {
+    self_->exit(Status::node_failure());
+  }
+}
+
+void KeptFrame::pass_on_signals() {
+  if (!self_->has_signal()) return;
+  using enum Signal::Reach;
+  // It may give 0 for half a picture now, and only this attempt knows better.
+  if (room::fate_of(*self_)) link_->order.patience = Duration();
+  while (const std::optional<SignalInfo> taken = self_->take_signal()) {
+    const bool is_for_all = taken->audience == SignalInfo::Audience::wider || room::fate_of(*self_);
+    const bool ends_the_deaf = taken->is_interrupt && (deaf_in_background_ & bit_of(taken->signal)) != 0;
+    const Signal::Reach reach = is_for_all || ends_the_deaf                      ? all
+                                : taken->audience == SignalInfo::Audience::group ? group
+                                                                                 : Signal::Reach::command;
+    link_->order.signals.push_back({taken->signal, reach, ends_the_deaf});
+  }
+  link_->send();
+}
+
+void KeptFrame::meter() {
+  const Reading& reading = link_->report().reading;
+  const std::uint64_t total = reading.user_us + reading.system_us;
+  const std::uint64_t own = total - std::min(total, used_before_.user_us + used_before_.system_us);
+  const Footprint latest{std::max(own, footprint_.cpu_us), Kernel::has_died(*self_) ? 0 : reading.memory};
+  const Footprint before = std::exchange(footprint_, latest);
+  if (latest.cpu_us == before.cpu_us && latest.memory == before.memory) return;
+  is_busy_ = latest.cpu_us != before.cpu_us;
+  peak_memory_ = std::max(peak_memory_, latest.memory);
+  if (const auto& metered = keepers_.node_.kernel().hooks().metered)
+    metered(*self_, latest.cpu_us - before.cpu_us, static_cast<std::int64_t>(latest.memory - before.memory));
+}
+
+// The keeper lets go of a piece only when this node's death could no longer lose it.
+void KeptFrame::write_output() {
+  const std::optional<Output>& output = link_->report().output;
+  if (!output || !knows_sink(*output)) return;
+  Streams& streams = keepers_.streams_;
+  if (!is_written_) {
+    if (!write_) write_ = Io::write(descriptors_.get(output->fd), output->bytes).without_sigpipe();
+    const std::optional<IoResult> result = streams.poll(write_, *self_);
+    if (!result) return;
+    is_written_ = true;
+    // EIO is for a piece that was lost with the file's node, and the next may be written.
+    if (result->error != 0 && result->error != EIO)
+      (output->fd == STDOUT_FILENO ? link_->order.is_stdout_closed : link_->order.is_stderr_closed) = true;
+    if (result->error != 0 && result->error != EPIPE && result->error != EBADF)
+      self_->add_notice({fmt::format("a kept frame's output was lost: {}", describe_errno(result->error))});
+  }
+  if (streams.holds_up_exit(*self_)) return;
+  is_written_ = false;
+  link_->take_output();
+}
+
+// A piece may be written again when the frame goes on. That would spoil a file which is no log.
+bool KeptFrame::knows_sink(const Output& output) {
+  Sink& sink = sinks_.at(output.fd == STDOUT_FILENO ? 0 : 1);
+  if (sink != Sink::unknown) return true;
+  const Stream& stream = descriptors_.get(output.fd);
+  Streams& streams = keepers_.streams_;
+  bool is_log = output.fd != STDOUT_FILENO || stream == nullptr || !S_ISREG(streams.type_of(stream)) ||
+                stream->kind() == Description::Kind::client || Streams::is_jobs_own(stream);
+  if (!is_log) {
+    if (!write_) write_ = Io::on_file(stream, {FileCall::Kind::describe});
+    const std::optional<IoResult> described = streams.poll(write_, *self_);
+    if (!described) return false;
+    is_log = (decode<OpenFileStatus>(described->data).value_or(OpenFileStatus{}).flags & O_APPEND) != 0;
+  }
+  sink = is_log ? Sink::repeatable : Sink::exact;
+  if (is_log) return true;
+  kept_holds().abandon(hold_);
+  link_->order.patience = Duration();
+  link_->send();  // Before the write, since the vigil may never hear.
+  self_->add_notice({.text = "a frame is not kept, since it writes to a stdout that was opened with >: use "
+                             "--log or >>, or redirect inside the need",
+                     .forbids_success = false});
+  return true;
+}
+
+// So that this machine knows their sizes, should others have appended while the frame was away.
+bool KeptFrame::has_looked_at_logs() {
+  for (const auto& files = link_->report().shared_files; files_looked_at_ < files.size();
+       ++files_looked_at_) {
+    if (!look_) look_ = Io::stat(files[files_looked_at_].path, /*follow_link=*/true, {});
+    if (!keepers_.streams_.poll(look_, *self_)) return false;
+  }
+  return true;
+}
+
+// A frame that goes on has lost its claims with its last attempt.
+void KeptFrame::answer_questions() {
+  const Claims::Standing standing = claims_.follow(*self_, link_->report().shared_files);
+  if (standing.refused != nullptr) {
+    return fail(
+        fmt::format("another machine is writing {} too, and a part would be lost: for a log, use --log, or "
+                    ">> outside the need",
+                    standing.refused->path));
+  }
+  if (!standing.has_all || (!has_run_ && !has_looked_at_logs())) return;
+  if (!std::exchange(has_run_, true)) allow_running(true);
+  const std::optional<Question>& question = link_->report().question;
+  if (!question) return;
+  if (question->use == Question::Use::refused) return fail(question->text);
+  if (question->use == Question::Use::write_shared || is_like_model(*question)) link_->answer();
+}
+
+bool KeptFrame::is_like_model(const Question& question) {
+  using enum likeness::FileUse::Kind;
+  const bool is_folder = question.use == Question::Use::list_own;
+  const likeness::FileUse use{
+      .path = question.text, .kind = is_folder ? list : read, .is_opened = !is_folder};
+  const std::optional<likeness::Verdict> verdict =
+      keepers_.likeness_.comparer().poll(*self_, likeness::Question::about(use));
+  if (!verdict) return false;
+  if (verdict->kind == likeness::Verdict::Kind::alike) return true;
+  keepers_.node_.room().warn_of_this_machine(*self_);
+  fail(verdict->why);
+  return false;
+}
+
+void KeptFrame::conclude(const End& end) {
+  if (!end.trouble.empty()) return fail(end.trouble);
+  self_->exit(status_of(end.wait_status));
+}
+
+void KeptFrame::fail(std::string_view why) {
+  const std::string text = fmt::format("a kept frame was ended, since {}", why);
+  self_->add_notice({.text = text.substr(0, Notices::max_text), .nodes = {self_->node()}});
+  self_->exit(Status::exited(likeness::Likeness::stuck_status));
+}
+
+// A frame that has had SIGKILL may wait in the kernel, or for its flush, but cannot run again. Its writes
+// must not land on another attempt's.
+bool KeptFrame::has_ended() {
+  const Instant now = keepers_.node_.timers().now();
+  if (!told_to_end_at_) {
+    told_to_end_at_ = now;
+    if (!link_->is_over()) keepers_.hooks_.ending(*self_);
+    link_->order.is_to_be_killed = true;
+    link_->order.patience = Duration();
+    link_->send();
+    end_serial_ = link_->order.serial;
+  }
+  // Its last output is passed on, unless the reader keeps that waiting.
+  const bool is_late = now >= *told_to_end_at_ + patience_with_flush;
+  if ((is_late || link_->is_over()) && !std::exchange(link_->order.is_to_end, true)) link_->send();
+  if (link_->is_over()) return true;
+  if (!is_late) write_output();
+  end_timer_.set(ends_period);
+  if (link_->report().obeyed < end_serial_) {
+    if (now >= *told_to_end_at_ + patience_with_keeper) link_->kill_keeper();
+    return false;
+  }
+  const bool is_last = Kernel::is_interrupted(*self_) || self_->ppid() == init_pid;
+  return is_last && is_late;
+}
+
+bool KeptFrame::finish() {
+  if (link_ != nullptr) {
+    meter();
+    if (is_set_aside_ && Kernel::death_of(*self_) == Status::node_failure()) {
+      hand_back();
+      kept_holds().set_aside(hold_);
+    } else {
+      if (!has_ended()) return false;
+      hand_back();
+    }
+  }
+  claims_.follow(*self_, {});
+  for (Io* call : {&write_, &look_}) {
+    keepers_.streams_.lose_patience(*call);
+    if (call->holds_up()) return false;
+    *call = {};
+  }
+  descriptors_.close_all();
+  return !keepers_.streams_.holds_up_exit(*self_) && !keepers_.streams_.unlocks_hold_up_exit(*self_);
+}
+
+void KeptFrame::hand_back() {
+  const Reading& reading = link_->report().reading;
+  const std::uint64_t system_us =
+      std::min(reading.system_us - std::min(reading.system_us, used_before_.system_us), footprint_.cpu_us);
+  self_->add_usage(
+      {.user_us = footprint_.cpu_us - system_us, .system_us = system_us, .max_rss_kib = peak_memory_ >> 10});
+  keepers_.attended_.erase(this);
+  keepers_.add_unattended(hold_, std::move(link_));
+}
+
+}  // namespace vproc::keeper

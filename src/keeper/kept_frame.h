@@ -1,0 +1,85 @@
+// The attempt that a kept frame runs under. To the cluster it is the whole frame.
+#pragma once
+
+#include "keeper/claims.h"
+#include "keeper/keepers.h"
+
+namespace vproc::keeper {
+
+class KeptFrame final : public Pproc {
+ public:
+  KeptFrame(Keepers& keepers, Program program);
+  ~KeptFrame() override;
+
+  HostKind kind() const override { return HostKind::native; }
+  std::string command() const override { return words_; }
+  void bind(Vproc& self) override { self_ = &self; }
+  void run() override;
+  bool is_busy() const override { return is_busy_; }
+  bool is_handling_signals() const override { return link_ != nullptr; }
+  std::string why_it_stays() const override { return "it is a kept frame"; }
+  Footprint footprint() const override { return footprint_; }
+  std::uint64_t anonymous_memory() const override { return footprint_.memory; }
+  std::optional<Weight> weight() const override { return Weight{.anonymous = footprint_.memory}; }
+  void stop() override { allow_running(false); }
+  void resume() override { allow_running(has_run_ && !is_set_aside_); }
+  void once_stopped(std::function<void()> then) override;
+  void on_woken_while_stopped() override;
+  bool finish() override;
+  Freeze freeze(NodeId /*to*/) override { return {Freeze::State::refused, why_it_stays()}; }
+  void save(Writer& image, NodeId to) override;
+
+  pid_t keeper() const { return link_->report().keeper; }
+  JobId job() const { return self_->job().id; }
+  void renew_lease();  // Also outside a turn.
+  void attend();       // At each renewal, in a turn.
+
+ private:
+  // How one of its two outputs may be written.
+  enum class Sink : std::uint8_t { unknown, repeatable, exact };
+
+  void begin();
+  void take_over_signals(Command& command);
+  void allow_running(bool may_run);
+  void pass_on_signals();
+  void write_output();
+  bool knows_sink(const Output& output);
+  bool has_looked_at_logs();
+  void answer_questions();
+  bool is_like_model(const Question& question);
+  void meter();
+  void conclude(const End& end);
+  void fail(std::string_view why);
+  bool has_ended();
+  void hand_back();
+  room::KeptHolds& kept_holds() const { return keepers_.node_.room().kept_holds(); }
+
+  Keepers& keepers_;
+  Vproc* self_ = nullptr;
+  std::optional<Command> command_;  // Until it has begun.
+  Descriptors descriptors_;
+  std::string words_;
+  HoldId hold_;
+  std::unique_ptr<Link> link_;
+  Reading used_before_;  // Under earlier attempts.
+  std::uint64_t peak_memory_ = 0;
+  Footprint footprint_;
+  SignalMask deaf_in_background_ = 0;
+  bool is_busy_ = false, is_set_aside_ = false;
+  std::function<void()> once_stopped_;
+
+  Io write_;
+  std::array<Sink, 2> sinks_{};
+  bool is_written_ = false;  // The report's output has been, though perhaps only behind.
+
+  Claims claims_;
+  Io look_;
+  std::size_t files_looked_at_ = 0;
+  bool has_run_ = false;
+
+  std::optional<Instant> told_to_end_at_;
+  std::uint64_t end_serial_ = 0;
+  Timer end_timer_;
+};
+
+}  // namespace vproc::keeper

@@ -1,0 +1,17 @@
+# Needs that end with a status other than 0 are in `failed` of `vp jobs` and in `vp failures`, also if their commands gave 0 without the file of -o.
+# The control's needs are refused before they begin, since no node could meet them.
+cluster 3
+cat >shot.sh <<END
+for f in 1 2 3; do
+	need --name f\$f $(either '-o $f.exr' '-c 9999') touch \$f.png >\$f.log 2>&1 &
+	frames="\$frames \$!"
+done
+for frame in \$frames; do wait \$frame || echo failed; done
+END
+job=$(vp run --detach --output told shot.sh)
+vp wait "$job" || true
+[ "$(grep -c failed told)" = 3 ] || fail "set-up: the needs did not fail"
+
+counts=$(vp jobs --json "$job" | jq -c '.[0] | {status, done, failed, exact, notices}')
+try failures 20 vp failures --json "$job"
+[[ $(jq .failed <<<"$counts") = 3 && $(jq length failures.out) = 3 ]] || fail "wait gave 3 failures, but vp jobs says $counts, and $seen"

@@ -1,0 +1,1 @@
+vproc_test(frames USES vproc_sim_farm)
