@@ -2,6 +2,9 @@
 
 One file for each decision: the problem, what we tried, what we chose, and what went wrong.
 
+[Compiling a folder's sources together](build-time.md) says why the build is in groups.
+[Tiers of tests](test-tiers.md) says why most cases share their cores.
+
 ## The core
 
 - [What we kept from OpenSSI's layering, and what we changed](layering.md)
@@ -14,35 +17,52 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Moves: the parent records the intent](moves.md)
 - [Moves of one process take turns](move-turns.md)
 - [One /tmp for the farm](one-tmp.md), and [the tests that it retired](retired/one-tmp.md)
+- [Shared folders are declared](shared-folders.md), and [a workstation's job has a jury](jury.md)
 - [Ties: things that exist on one machine only](ties.md)
+- [A local place is the submitting machine's](local-places.md)
+- [A draining node is closed, and then sealed](closed-and-sealed.md)
 - [Exact shared files on NFS: epochs](epochs.md)
+- [Late writes: a machine fences itself from the file server](late-writes.md)
+- [Kept frames: a frame outlives its node](kept-frames.md)
 - [Orphaned groups: the stopped member remembers](orphaned-groups.md)
 - [Groups that empty, and are founded again](changing-groups.md)
 - [A parent that was lost: ask only when someone looks](lost-parents.md)
 - [Answers without a settled view](settling.md), and [the tests that changed](retired/settling.md)
+- [One roll call for each view, and what else a slow farm must not do](roll-call.md)
+- [Named hand-offs](named-hand-offs.md)
+- [Keeping each wave among the nodes of its job](prefaces.md)
+- [4,000 nodes that keep failing](largest-farm.md)
 - [The end of a job needs no fan-in](job-end.md)
 
 ## Membership and jobs
 
 - [Leases and verdicts](leases.md)
+- [Machines that come and go](changing-farm.md)
 - [A busy node is not a dead one](busy-nodes.md)
 - [A node with heartbeats but no data path](data-paths.md)
 - [A daemon that dies on a living machine, and the length of the lease](obituaries.md)
 - [An etcd member cannot know that its disk is old](old-disks.md)
+- [Founding and restoring etcd are commands](restoring-etcd.md)
 - [When to tell a client that its job has ended](job-status.md)
 - [A stored format that can grow, and an upgrade with no option](stored-format.md), and [the tests that changed](retired/ledger.md)
 - [The ledger works in terms, and waits for no settled view](ledger-terms.md)
 - [Queued work waits, and stays with its script](queued-work.md), and [the tests that changed](retired/queued-work.md)
 - [Receipts: not rendering a finished frame twice](receipts.md)
+- [A shot in one line](one-line-shots.md)
+- [Beginning the next attempt beside the last one's frames](overlapping-attempts.md)
+- [A frame's attempts, descriptors and checkpoints: rules in place of guesses](frames.md)
+- [Held frames, requeue, skip and redo](held-frames.md)
 - [A job's next attempt: running frames finish first, and `vp resume`](next-attempts.md)
 - [When a need is finished](finished-needs.md)
 - [Lost work, and one source for "stopped"](lost-work.md)
-- [The history of frames](history.md)
+- [A detached job's script and input](submitted-files.md)
+- [The history of frames](history.md), and [a shot's status](shot-status.md)
 - [A night's render, compressed](night.md)
 - [Machines that differ from their job's](unlike-machines.md)
 - [What a call on a path costs](unseen-looks.md)
 - [Comparing machines without asking about each file](marks.md)
 - [What vproc costs a program, against 2262ee74](cost-to-programs.md)
+- [A shot that bash launches, and POV-Ray's macros](launching-needs.md)
 - [The programs that the code still knows by name](programs-by-name.md)
 - [A grace that stops for a silent node](grace.md)
 - [The client: a short path, and a node that may vanish](client.md)
@@ -80,6 +100,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Giving a program its own log](own-files.md)
 - [Pumps that are plugged when idle](pumps.md)
 - [A loan for programs that read a byte at a time](small-reads.md)
+- [Rules in place of guesses about signals, first lines and moves](programs-by-rule.md)
 - [Moving a real program](native-moves.md)
 - [getpid, and a program that signals itself](own-answers.md)
 - [Subreapers and pidfds across nodes](subreapers.md)
@@ -103,8 +124,10 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [What every job pays: the commit, and vp's start and exit](fixed-tail.md)
 - [Writing behind to pipes, and loans from pipes and files](pipes-behind.md)
 - [Scripts that are not the main job](other-shapes.md)
+- [What a real frame costs](real-frames.md)
 - [A grid, so that a job meets no cold connection](grid.md)
 - [Fewer crossings and packets among 1,000 machines](fewer-packets.md)
+- [A Ctrl-C without its housekeeping](hushed-ctrl-c.md)
 - [Costs that only a farm pays](costs-of-a-farm.md)
 - [One connection for each pair of machines](gateways.md)
 - [The commit of a job's status, in four crossings](shorter-commit.md)
@@ -130,6 +153,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Ending a need: timeouts, eviction, deadlines and what a frame leaves](eviction.md)
 - [Parking: setting a frame aside, and going on with it elsewhere](parking.md)
 - [Four thousand nodes](four-thousand-nodes.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [The main job with each node a machine of its own](scattered-farm.md)
 - [A slow farm must not make itself slower](overload.md)
 - [A verdict on one job, and a later verdict on its node](job-verdicts.md)
@@ -146,6 +170,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Notices: what a job's status does not show](notices.md)
 - [A job's own /proc](proc.md)
 - [A job does not hang on an artist's machine](artists-machine.md)
+- [One build for Debian and Rocky](packages.md)
 - [Separate machines on one host](rig.md)
 - [Real NFS, and imitations that tell the truth](real-nfs.md)
 - [What the running system got wrong](faults-found.md)
@@ -153,6 +178,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The promises, checked from outside](promise-check.md)
 - [Twenty programs, tried by somebody else](twenty-programs.md)
 - [A reading of the tree, and a newcomer's first hour](review.md)
+- [A studio's tasks, tried again](studio-trial.md)
 - [Counting frames, running a job again, and limits on memory](progress.md)
 - [What proves that a job's counts are exact](proof-of-counts.md)
 - [Runs of the check of every promise](promise-runs.md)
@@ -161,6 +187,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 ## Bugs
 
 - [Checks of the mends to 0.3.0](mends-checked.md)
+- [Bugs that are the same on Linux, or have no fix](same-on-linux.md)
 - [Cases that held each other up](chance-failures.md)
 - [One file for each bug](bugs): how it showed, its cause, its fix and its test
 - [Second readings](readings): what was tried against the fixes, and whether changed tests are as strict as before

@@ -11,6 +11,19 @@
 
 A node looks every 50 ms at whether its orphans include a need, while it has orphans. An orphan that became a need within that time of its node's death is told of only as a lost process.
 
+## One rule
+
+If a failure or a deadline ends a need, and `need --retry` does not run it again, the job has lost work. `vp run --allow-loss` turns that off. The two sections after this one tell what it replaced.
+
+Whether a script has noticed is a fact about intent. Each interpreter needed its own probe, and each probe erred both ways: eight bugs were open, four of them with status 0.
+A bare `wait` counted as noticing, so the manual's own shot gave 0 without a lost frame, in vsh, bash and dash, and was not run again. Slurm likewise ends a job at a node's failure unless it has `--no-kill`, and Nextflow fails a run unless it is told to ignore a task.
+
+The notice comes from whoever sees the loss: the parent's node, the need's own if that lives, or the coordinators for an orphan. The option is applied once, where records are merged, so no node needs to know of it.
+
+**Cost.** A script that makes up for a loss, or whose preview server was lost, gives 1 or is run again until it has the option.
+
+make is still killed when the command of its `$(shell ...)` is lost. Otherwise it would leave targets, built from half a list, that the next attempt finds up to date.
+
 ## Who has heard
 
 Running a job again for every need that a stopping daemon ended published finished shots twice. One daemon's restart looks just like the start of an upgrade, so only the script can tell them apart.
@@ -23,7 +36,7 @@ Running a job again for every need that a stopping daemon ended published finish
 | Only if the script passes over the status | [Built, and undone](bugs/night-1304.md). Being given a status is no sign of having acted on it |
 | **Always** | Kept. A needless rerun is better than 0 with no frames |
 
-A parent gets the loss with its child's status, and passes it on if it fails in its turn. The job fails if that reaches init, or if a parent gives 0 without having waited for the child or killed it.
+A parent got the loss with its child's status, and passed it on if it failed in its turn. The job failed if that reached init, or if a parent gave 0 without having waited for the child or killed it.
 
 ## Interpreters that collect for their scripts
 
@@ -34,7 +47,7 @@ bash collects every child at once, and a later `wait` makes no call that names i
 | Fail the job if a real program gives 0 after such a loss | A script that handles it must give its own status |
 | Keep a child whose output is captured beside its parent | Pools would not spread, and a drain or `vp migrate` still parts them |
 | Search the script for `wait` | It misses sourced files and `eval`, and finds comments |
-| **Ask the interpreter's exported variables, once a child has been lost** | Built. It knows two programs, which we dislike, but it guesses nothing, and no job without a loss passes through it |
+| **Ask the interpreter's exported variables, once a child has been lost** | Built, and since removed for bash. We believed that it guessed nothing, but any later `wait` or `kill` counted |
 
 ## Stopped
 

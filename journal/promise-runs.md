@@ -552,7 +552,7 @@ Nothing judges `vp limit --memory`, a need whose streams keep it from being evic
 
 | Seed | Build | Options | Faults | Jobs | Result |
 |---|---|---|---|---|---|
-| 1310101 | 5b4ec642 | Machines, 7x1, only the new clients | 10 | 86 | Nothing broke. This record is the selftest's `sample-of-attempts` |
+| 1310101 | 5b4ec642 | Machines, 7x1, only the new clients | 10 | 86 | Nothing broke. This record is the selftest's `sample-of-attempts`, with the lines of "captured" edited since to what a need that is never skipped prints |
 | 1310102 | 5b4ec642 | Machines, 7x2 | 76 | 6,159 | It is valid. **P177** broke twice: a deadline of 3 s took 5.9 s. **P13 and P18** broke for a `sums` job that had made a step 0.5 s before the check gave up. Four slow logs would have broken them too, but this run had the rule that was refused. One took 289 s |
 | 1310102 | 5b4ec642 | One machine, 14 nodes | 53 | 2,884 | It is valid. P179 had a false alarm: its new judge goes by host names, and now looks only at separate machines |
 | 1310103 | acad8eb9 | Machines, 7x1, only `readers` and `lists`, under `lone_home` | 14 | 183 | Nothing broke, and nothing was excused: with one failure at a time, 106 files lasted |
@@ -605,3 +605,43 @@ None lost confirmed data.
 - The check often starves as a lopsided cut heals. Such a cut is now judged up to that moment, where it used to be thrown away.
 - Fifteen `vp jobs` of 4 MB broke P18 and P63, while they were blocked on full pipes to the check. Listings now get larger pipes.
 - P186's judge crashed on the empty scene that an attempt leaves if it is killed while saving.
+
+## With declared folders, the fence and shots
+
+The machines now declare their three mounts, and one of those is reached across the switch, so every daemon runs under its gate. Seven promises, P187 to P193, got clients and judges from somebody who wrote none of the product's changes.
+Every run had four cores of a machine whose load was 30 to 240.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1510101 | 6b8ac883 | Machines, 6x1, only `losses`, `pictures` and `progress` | 7 | 20 | Nothing broke. The output of `pictures` tied it to one machine, and was moved |
+| 1510102 | 6b8ac883 | The same | 4 | 13 | Nothing broke. It is the selftest's `sample-of-losses` |
+| 1510103 | 6b8ac883 | Machines, 7x2, every client, 2,000 workers | 96 | 9,076 | **Void.** The check itself starved for 41% of the time, though no daemon did, and so played most plots again. It was stopped after 30 minutes. **P13, P18, P77, P79, P99, P100 and P188 broke** (below) |
+| 1510104 | The branch that added `--hold` | Machines, 6x1, only `each_shot` and `pictures` | 21 | 60 | Nothing broke. That build had no `--after` |
+| 1510105 | a1e83447 | Machines, 6x2, only the four new clients | 26 | 54 | Nothing broke. It is the selftest's `sample-of-shots` |
+
+The breaches of seed 1510103 were read from the record. None lost confirmed data, and P187 and P189 held in 183 and 754 looks.
+- *Sixteen late jobs* (P13, P18), nine of them logs. Fourteen had printed within 4 s of the check's giving up. Listings show that a fifteenth was still starting commands. The last, a `torrent`, prints only at its end, so it may have hung.
+- *Two shots* (P77) gave their script's status, and said that output was lost, since the starved check had not read it by the end of the grace. One Ctrl-C took 5 s with a grace of 2 (P79).
+- *The pictures* (P99, P100, P188) were the new job's mistake. One node of a machine was paused, and its discard failed the opens of two frames on that machine's other node. They said so and failed, and the script's bare `wait` gave 0. It now retries them, and heeds their statuses.
+- P20, P59, P89, P126, P148, P176 and P182 were also printed, for jobs that the stop cut short and for want of the marks that a run records at its end.
+
+**The whole check wants more than four busy cores.** Its own threads are what starves.
+
+`ten-thousand-pictures-are-whole-after-fifty-cuts` was also run on a1e83447, for the first time with a declared folder. It passed, in 593 s on four cores.
+
+## With kept frames and a farm that changes
+
+P194 to P196 got clients, plots and judges from somebody who wrote none of the product's changes. These runs had four cores, and were sized so that nothing starved.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1610101 | 4fbc183f | Machines, 7x1, 2,000 workers, twelve plots, and 20 clients, with those that broke in seed 1510103 | 32 | 312 | Valid. **P13, P18, P77 and P79 held.** **P15 and P31** (promises-155) and **P177** broke: a deadline of 3 s took 5.2 s |
+| 1610102 | 4fbc183f | Only `kept_shot` | 61 | 11 | Nothing broke, but no fault met a running frame. Hence the plot `kept_frames` |
+| 1610103 | 4fbc183f | The same, with that plot | 8 | 7 | Nothing broke. Frames went on, and two began afresh. It is the selftest's `sample-of-kept-frames` |
+| 1610104 | About fbc77851 | `tagger` and six other clients, with `forgotten` and three other plots | 13 | 120 | Nothing broke |
+| 1610105 | About fbc77851 | Machines, 6x1, only `tagger` and `forgotten` | | | Nothing broke. It is the selftest's `sample-of-fleet` |
+| 1610106 | 2652d32e | Machines, 7x1, six plots, and 20 clients, mostly of pipes and files | 29 | 262 | Nothing broke |
+| 1610107 | About 76a2b23f | Machines, 7x1, seven plots, and 22 clients, mostly of signals and shots | 20 | 411 | Nothing broke |
+| 1610108 | 9d8c9d8a | Machines, 7x1, 2,000 workers, twelve plots, and 22 clients | 43 | 393 | Valid. P13, P18, P77 and P79 held. **P72** broke once, aloud: a job gave 1 after its first node had died with all coordinators (core-61) |
+
+So we take the late jobs and the lost output of seed 1510103 for its starvation.

@@ -61,7 +61,7 @@
 - When a `--retry` job loses its script, its running needs finish before the next attempt begins. A job that `vp attach` has taken over is run again too.
 - [`need --retry N --on fail,memory,timeout`](../docs/attempts.md#retries), `need --timeout S` and `need --evict SIGNAL:SECONDS`. `vp run` says when a need was tried again.
 - [`need --evict park`](../docs/attempts.md#parking) sets a running frame aside in a file, and goes on with it on another machine.
-- [`VP_RESUME`](../docs/retries.md#resuming-unfinished-frames) carries into a job's next attempt.
+- [`VP_RESUME`](../docs/retries.md#checkpoints) carries into a job's next attempt.
 - A need goes back to the queue if its machine has no process, memory or disk to start it with, even if its command is a function.
 - The balancer and drains no longer part a script from the subshells that wait for its running frames.
 - Exits and `vp ps` no longer hang when a stranger is given the real PID that a moved program had.

@@ -4,6 +4,6 @@ Found by [chance failures](../chance-failures.md#idle-cores-are-slow-to-wake) of
 
 **Cause.** Each `mprotect` of such a program stops for its agent. On a busy virtual machine, 600 MB in small pieces then takes 15 s, not 3.
 
-**Not built.** A filter that traps only the addresses of the shared mappings.
+**Fix.** `mprotect` and `mremap` are [no longer trapped](../shared-folders.md#the-file-server-as-a-worker).
 
-**Open.** `program-on-several-cores-allocates-as-fast-as-before` and `program-on-several-cores-allocates-as-fast-after-a-realloc` are those cases as they were. They fail only on a busy host.
+**Tests.** `program-on-several-cores-allocates-as-fast-as-before` and `program-on-several-cores-allocates-as-fast-after-a-realloc` are those cases as they were. They failed only on a busy host.

@@ -6,4 +6,7 @@ It says that the list may be short, though every attempt is there.
 
 **Cause.** Nothing on the record tells an orderly stop of all the job's witnesses from a power cut.
 
-**Open.** No fix has been tried. It is shown by `history-of-a-running-job-is-whole-after-an-orderly-stop`.
+**Fix.** A coordinator that stops while no node is open notes on the record of each job with no running need that its count of attempts is final (`Progress::closures`). The history then checks itself against that count.
+If the farm is opened again with the job still there, its coordinators take that back. The job's notice of lost witnesses stays, since its orphans are still unknown.
+
+**Test.** `history-of-a-running-job-is-whole-after-an-orderly-stop`.

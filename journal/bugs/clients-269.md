@@ -14,3 +14,4 @@ By reading, a line of several bytes could still be left half claimed when anothe
 
 **Open.** If another process reads the same open file as a job's stdin, lines can be skipped or repeated, and `vp run` fails.
 The case `job-and-another-reader-take-turns-at-one-open-list` asks for the right result, and is expected to fail.
+`job-that-shares-an-open-list-is-right-or-fails-aloud` holds it to being loud.

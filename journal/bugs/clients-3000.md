@@ -1,11 +1,15 @@
-# clients-3000: a folder's lock is lost by placement too
+# clients-3000: a folder's lock was lost by a move or a placement
 
-Found by an independent test of the clients.
+Found by an independent test of the clients. After `exec 9<folder; flock 9`, the script had no lock if it or its `flock` had moved, or had begun on another node.
 
-After `exec 9<folder; flock 9`, the script has no lock if it or its `flock` was moved during the wait, or if `flock 9 &` began on another node. Nothing says so.
+**Cause.** A move opens a folder anew even if another process shares that opening. `flock` then locked its own, which ended with it.
 
-**Cause.** A move or placement opens a folder anew even if another process shares its description. `flock` then locks its own opening, which ends with it.
+**A fix that failed.** [It](../paths/shared-folder-stays-home.patch) left a shared folder at its home, as a shared file is, and so harmed every inherited folder that is never locked (guards-3700 to -3703).
 
-**Open.** [One fix](../paths/shared-folder-stays-home.patch) left a shared folder's description at its home, as a shared file's is. It passed both cases, but an independent test found that it harmed every folder that is inherited and never locked (guards-3700 to -3703), so it was undone. A fix must keep a way back to the first opening, and use it only for a lock.
+**Fix.** The folder is still opened anew. But if the first opening was shared, it also goes along as a stream, which only `flock` uses: the caller goes to its home, and locks it there. Forks, later moves and `need` pass it on.
+To remember only a node and a number would not do, since the script may have left too, and then nothing keeps the opening.
 
-**Test.** `folders-lock-holds-after-its-waiter-is-moved` and `folders-lock-holds-if-flock-is-placed-elsewhere`.
+**Cost.** Closes are not trapped, so the agent looks at each such descriptor ten times a second, and at each fork, `flock` and exit. A lock can outlast a `close` by that long.
+A process that cannot go to the home, or whose home has failed, gets `ENOLCK`, and the job fails.
+
+**Tests.** `folders-lock-holds-after-its-waiter-is-moved`, `folders-lock-holds-if-flock-is-placed-elsewhere` and `folders-lock-is-one-for-all-who-share-its-opening`.

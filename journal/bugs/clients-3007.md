@@ -17,3 +17,8 @@ These were considered, and none was built.
 | Refuse the retry if the file has grown | `vp run shot >log` would lose its retries |
 
 A mend needs the client to count writes by their attempt, and to lend no file to an attempt.
+
+Two more were weighed for a need that is its job's first process: to cut the file back if the client has seen every write to it, and to refuse the retry if it has grown. Neither covers a need below a script, and the second takes the retries from `vp run need --retry 1 render >log`.
+
+**Made loud.** The need is still tried again. If the file was opened with `>`, is not stderr too, and has grown under an attempt with no other need beside it, the job gives 1 and names it: `retried-need-leaves-no-half-picture-in-silence`.
+Among needs that run side by side the file is a log, as one that the script has opened is. So `vp run shot >log` does not fail at each eviction.

@@ -4,14 +4,8 @@ Found by an independent test of the clients.
 
 `vp run --detach ./shot <frames` finds the list empty and gives 0, with no warning.
 
-**Cause.** A detached job's stdin becomes `/dev/null` whatever it was. A refusal would do.
+**Cause.** A detached job's stdin became `/dev/null` unless it was an unread file. Nothing tells a pipe that is meant for the job from a loop's list, so it can be neither read nor refused.
 
-**Fix.** If stdin is a file that has data and has not been read from, `vp` passes its path in `VP_DETACHED_INPUT`, and each attempt's prologue opens it. If it cannot, a read of stdin fails the job: see [clients-4804](clients-4804.md).
+**Fix.** `--input -` [takes the pipe when the job is submitted](../submitted-files.md). Without that, a read of stdin fails the job, and names the option. The case asked for the frames alone, though its first line allows a failure, and now takes either.
 
-**Wrong guess.** A refusal of any stdin with data would not do: `while read shot; do vp run --detach ...; done <shots` has one. Such a list has been read in part, which is how it is told apart, and those jobs still get `/dev/null`.
-
-**Cost.** The file must stay until the job has started, and for its later attempts.
-
-**Test.** `detached-job-does-not-drop-its-list-in-silence` and `detached-job-leaves-a-loop-its-list`.
-
-**Open** for a pipe: `detached-job-does-not-drop-its-piped-list-in-silence`. Nothing tells a pipe that is meant for the job from a loop's list or the stdin of `ssh`, so it can be neither read nor refused. It would take a process that stays behind and reads on demand.
+**Test.** `detached-job-does-not-drop-its-piped-list-in-silence`.

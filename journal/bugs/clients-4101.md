@@ -10,4 +10,4 @@ A job that never waits for `timeout 3600 need render &` gives 0 if that need is 
 
 **Cost.** A script that ends with `kill -9 $$` or `kill -9 0` is judged as one that ends with `exit 137`, so [clients-4107](clients-4107.md) now applies to it too.
 
-**Tests.** `lost-need-under-timeout-does-not-give-0` and `script-answers-for-a-lost-need-under-timeout-only-if-it-waits`.
+**Tests.** `lost-need-under-timeout-does-not-give-0` and `lost-need-fails-its-job-unless-that-allows-loss`.

@@ -6,8 +6,10 @@ On a farm, a `need -o` that locks a file opened with `9>lock` is rendered again 
 
 **Cause.** On a farm, `identify` has the file described before each lock, and `account_for_side_stream` counts every `FileCall` as a use. `need-that-only-holds-a-side-stream-is-skipped` runs on one machine, where `identify` returns at once.
 
-**Fix.** The question that `flock` asks is marked, and is not counted.
+**An earlier mend.** The question that `flock` asks is marked, and is not counted.
 
-**Test.** `need-that-locks-a-side-file-on-a-farm-is-skipped`.
+**That left it open** for a record lock: `need-that-takes-a-record-lock-on-a-side-file-is-skipped`. The program is lent the real descriptor for it, and what it then writes is not seen. A receipt might lose that output in silence, which is worse than a frame rendered twice.
 
-**Open** for a record lock: `need-that-takes-a-record-lock-on-a-side-file-is-skipped`. The program is lent the real descriptor for it, and what it then writes is not seen. A receipt might lose that output in silence, which is worse than a frame rendered twice.
+**Fix.** A written file has no proxy now. It is looked at once, when the need ends, by [the rules for descriptors](../frames.md#descriptors).
+
+**Test.** `need-that-takes-a-record-lock-on-a-side-file-is-skipped`.

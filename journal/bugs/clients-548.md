@@ -20,3 +20,5 @@ A user sees: with `vp run --retry 1 shot >>all`, the lines of a lost attempt sta
 The case `retried-job-appends-its-output-once` asks for the right result, and is expected to fail.
 
 **An independent reading of the argument.** It shows only that no cut is safe. The client could leave out the next attempt's bytes while they repeat what it has appended. That is still to be tried.
+
+**Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `retried-job-appends-again-as-a-rerun-does` asserts what is promised, in place of `retried-job-appends-its-output-once`.

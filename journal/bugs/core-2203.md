@@ -10,4 +10,4 @@
 
 **Not mended.** One with a wrong option, or refused for its stdin, never becomes a need, and is still not counted.
 
-**Test.** `needs-that-are-refused-for-their-stdout-count-as-failed`.
+**Test.** `needs-that-make-no-output-count-as-failed`.

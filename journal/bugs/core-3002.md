@@ -10,3 +10,5 @@ Under `need --retry`, a signal that the command sends to its parent comes back t
 And signals that crossed in nested needs waited for each other. A mend must give the command another `$PPID`.
 
 **Tests.** `launcher-gets-the-signal-that-its-retried-need-sends-it`, `retried-need-does-not-get-the-signal-that-it-sent-its-parent`.
+
+**Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `retried-need-stands-between-as-timeout-does` asserts what is promised, in place of `retried-need-does-not-get-the-signal-that-it-sent-its-parent`, `launcher-gets-the-signal-that-its-retried-need-sends-it`.

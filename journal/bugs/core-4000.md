@@ -18,3 +18,9 @@ Seven forms passed. But signals came out of order ([core-6700](core-6700.md)), a
 | Unblock the signal at the exit | Its handler runs where the program has forbidden it: after the clean-up, or under a lock |
 
 **Test.** `signal-behind-a-handler-is-not-lost-when-the-program-ends`.
+
+**Narrowed** by [the short turn](../programs-by-rule.md#the-signal-gate). That case now passes, in all three forms.
+
+**Open.** The later signal is still lost if the handler, within its turn of 10 ms and with only harmless calls, crashes, or blocks that signal and then exits. At its `sigprocmask` it cannot be told from a handler that blocks signals, logs and returns,
+whose order would be broken by giving way there. At its exit the signal is blocked, and to deliver it would run a handler where the program has forbidden that. So one of the two promises must yield, and this keeps the order.
+The case is `signal-behind-a-handler-that-blocks-it-and-exits-at-once-is-not-lost`.

@@ -6,6 +6,6 @@ A signal that `tgkill` sends to another process's first thread goes to any threa
 
 **Cause.** `kill_thread` (`native/calls/signals.cc`) sends it to the whole process, since the core knows no threads. Only later threads go by `signal_thread_of`.
 
-**Fix.** None yet.
+**Fix.** The signal joins the process's queue with a mark, and the gate sends it to the first thread.
 
 **Test.** `signal-for-a-first-thread-reaches-no-other`.

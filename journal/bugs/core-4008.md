@@ -6,6 +6,6 @@ If a Python or Perl launcher has its child ignore SIGINT and SIGQUIT, Ctrl-C sen
 
 **Cause.** `settle_interrupts` (end of `native/calls/background.cc`) takes any process that ignores both between its fork and its exec for a shell's `&`, though its program was no shell.
 
-**Fix.** None yet.
+**Fix.** The rule for `&` holds only if the program that ignored the signals is a shell.
 
 **Test.** `ctrl-c-leaves-its-grace-to-a-program-whose-launcher-shields-it`.

@@ -6,6 +6,6 @@ While a node of the job is silent for 12 s with no verdict, `pgrep`, `pkill`, `p
 
 **Cause.** `Census::give_up` (`procview/census.cc:142`) fails the look with `ENOLINK`, which those programs take for absence. Its notice has `forbids_success = false`.
 
-**Fix.** None yet.
+**Fix.** A real program's look is asked again until the node answers or has its verdict. A fatal signal ends the wait. The case no longer accepts a failure.
 
 **Test.** `pgrep-does-not-take-a-silent-node-for-no-match`.

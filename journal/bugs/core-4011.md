@@ -6,13 +6,12 @@ A fatal signal for one process of a parked need, such as a helper's own alarm, e
 
 **Cause.** `ParkingLot::on_left` (`room/parking_lot.cc:87`) gives the status to the whole company, since a need goes on only with every process that was parked.
 
-**Open, in part.** A fatal signal for a real program other than the need's first process now stays in its queue. The need goes on whole, the helper dies before it runs any code, and its parent collects it.
-If the first process has the same signal pending, it was meant for all, and they end at once as before. So Ctrl-C does not wait for room.
+**Fix.** The core takes no fatal default action in a parked process, so every signal but SIGKILL stays in its queue, for `vsh` processes too. The need goes on whole, and each process then has its signals in order.
+The lot ends it without room only if that could make no difference: every process has a fatal signal pending, and none a caught one. Ctrl-C is the exception, since the prompt must not wait for room.
+SIGKILL for a member other than the first takes it out of the company. If it was on another node than the first, the need starts afresh.
 
-**Cost.** Such a helper is listed as `queued` until its need has room.
+**Cost.** `vp kill` of only the first process of a parked wrapper waits until the need has room.
 
-**What is left.** All still end together at SIGKILL for any of them, at a fatal signal for a `vsh` process among them, and at one that is fatal to the first process or is sent to it too.
-The others then lose the signals that they would have caught. The core ends a process in the first two forms without asking the lot, and `Parking.EndsAsAWholeWhicheverProcessIsSignalled` requires the present result for the second.
-A mend must let a need go on with a part of its company, and tell a member that was killed from one that was lost with its node. That has not been tried.
+**Rejected.** To end the first process at once, and let the rest go on under another holder. Their `need` would have collected it and gone, and nobody would compare their inputs. For that reason SIGKILL for the first process still ends them all, with status 137.
 
-**Tests.** `parked-frame-collects-a-helper-that-was-killed` passes. `parked-frame-collects-a-helper-that-had-sigkill` and `parked-frame-under-a-wrapper-gets-a-signal-before-its-job-ends` show what is left.
+**Tests.** `parked-frame-collects-a-helper-that-was-killed`, `parked-frame-collects-a-helper-that-had-sigkill`, `parked-frame-under-a-wrapper-gets-a-signal-before-its-job-ends`, and `Parking.ASignalForOneOfItsProcessesEndsOnlyThatOne`.

@@ -6,6 +6,6 @@ If `splice` from the job's input or a far pipe cannot write, as on a full disk, 
 
 **Cause.** `pass_through` (`native/calls/splices.cc`) reads the source before it writes, and nothing is put back. `give_to_real` also answers with the error after it has written a part. Linux takes only what it wrote.
 
-**Fix.** None yet.
+**Fix.** A file's offset is moved back. A pipe's bytes stay with its proxy, and the next read, `splice`, `poll` or `FIONREAD` on that node has them first. The process cannot move until then. If it ends without them the job fails and says why (`input-that-a-failed-read-took-is-passed-on-or-missed-aloud`), as it does if a `splice` from a real pipe cannot write to a far file.
 
 **Test.** `failed-splice-leaves-its-input-in-the-pipe`.

@@ -6,6 +6,6 @@ Found by an independent test of the core.
 
 **Cause.** `count_input` (`native/calls/transfer.cc`) leaves a write end to the kernel, which counts what is in the pump: nothing, or its plug.
 
-**Fix.** None yet.
+**Fix.** The pipe's home, or the client, is asked for a write end too.
 
 **Test.** `writer-can-count-the-unread-bytes-of-its-pipe`.

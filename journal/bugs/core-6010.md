@@ -6,6 +6,6 @@ A pipe that was made with `O_DIRECT` merges its records once its writer or reade
 
 **Cause.** A stream has no packet mode, and `native/move/capture_descriptors.cc` does not look for that flag on a shared pipe. It refuses only a private one that holds packets.
 
-**Fix.** None yet.
+**Fix.** A move, `need` or `vsh` refuses to make a stream of a pipe that has `O_DIRECT`, or of any pipe once the program or an ancestor has made one so.
 
 **Test.** `packet-pipe-keeps-its-records-apart-between-nodes`.

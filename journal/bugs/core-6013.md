@@ -6,6 +6,6 @@ The signal for a finished POSIX AIO request has the code `SI_QUEUE`, so a handle
 
 **Cause.** `value_in` (`native/calls/signals.cc`) keeps only the value of what `rt_sigqueueinfo` is given, and `pack_signal` gives every signal with a value `SI_QUEUE`.
 
-**Fix.** None yet.
+**Fix.** A signal carries the code that its sender gave. A fault that a program queues for itself is left to the kernel: `crash-handler-queues-its-fault-again-with-its-address`.
 
 **Test.** `finished-aio-request-is-signalled-as-such`.

@@ -6,6 +6,6 @@ A need that inherits some 300 pipes' read ends gives 126 on another node, and a 
 
 **Cause.** By reading: the first filter has rules for each watched number (`trap_watched`, `native/trace/filter.cc`), and outgrows the kernel's 4,096 instructions. Only later filters fall back on watching all numbers (`most_watched`, `native/calls/watching.cc:15`).
 
-**Fix.** None yet.
+**Fix.** A program that starts with more than 64 watched numbers has all of them watched.
 
 **Test.** `frame-starts-with-hundreds-of-inherited-pipes`.

@@ -19,13 +19,13 @@ The case is `orphan-lost-with-its-origin-and-all-coordinators-while-etcd-stalls-
 A node that dies within moments of an orphan's exit may also be blamed for it, which has not been staged.
 
 `vp jobs` now has a field `lost`, which is null whenever a loss is only possible or probable, so that no script need read the notice's text.
-The job's status stays its first process's. That status is right, and a loss that is certain does not change it either, so a doubt must not. To fail such jobs would fail every one that had lost nothing.
+The orphan may have been a need, whose loss [fails its job](../lost-work.md#one-rule). So such a job's 0 becomes 1, unless it has `--allow-loss`, or its first process's exit shows that it never had an orphan.
 
 **Why no fix can be exact.** While etcd stalls, let a subshell on a coordinator's node fork there, and exit. In one run the orphan then ends, and in another it runs on. That node fails with all that it has told.
 The survivors are in the same state in both runs, so `lost` cannot be right in both. One more witness only enlarges the set that must fail. To be safe from every set, the news must be on every node or in etcd before the process goes on,
 and work is promised to wait neither for a silent node that it does not use, nor for etcd. A further witness would pass the case below and leave the kind, so none was added.
 
-**Open.** If a job's first node fails with all the coordinators while etcd stalls, nobody can say whether its background processes were killed, and it may give 0.
+**Open, and loud.** If a job's first node fails with all the coordinators while etcd stalls, nobody can say whether its background processes were killed. The case `orphan-lost-with-its-origin-and-all-coordinators-while-etcd-stalls-is-told-of` holds it to status 1.
 The case `orphan-lost-with-its-origin-and-all-coordinators-is-recorded-as-lost` asks for the right result, and is expected to fail.
 
 **An independent reading of the argument.** It does not hold, since neither the brief nor the contract promises that work goes on without etcd: progress needs its majority, and a stall may cost time but never a right answer. Left to try is to make the exit or move that gives a node its first orphan of a job wait until etcd has that, and to store the last orphan's end likewise. That costs availability while etcd stalls, so the README's word that jobs then run on, and the case's set-up, would have to allow for the wait.

@@ -10,4 +10,4 @@ On FUSE mounts that number their own inodes, two frames each mapped a file of th
 
 **Test.** `frames-that-map-only-their-own-scratch-files-succeed`.
 
-**Cost.** On a FUSE mount that is not known to pass on its server's numbers, a file that is mapped under two names goes unnoticed again.
+**Cost.** On a FUSE mount that is not known to pass on its server's numbers, a file that is mapped under two names goes unnoticed again. So that fix has been [taken back](files-2101.md). The test passes, since a removed file leaves the lists.

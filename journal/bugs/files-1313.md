@@ -10,6 +10,8 @@ To do so for every file was rejected. With no birth, a scratch file that got a r
 
 **Cost.** Up to eight more questions to the registrar for such a file.
 
-**Test.** `picture-with-two-links-gets-the-file-servers-part-and-the-farms`.
+That has since been deleted, as a file server [takes no work](../shared-folders.md#the-file-server-as-a-worker).
+
+**Test,** for two clients. `picture-that-two-clients-map-is-whole-or-fails-aloud`.
 
 **Still open.** The job now fails aloud, but its picture is not whole: `mapped-picture-is-whole-though-it-has-two-links`.

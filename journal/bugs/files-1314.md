@@ -8,6 +8,8 @@ Found by an independent test of the mends to shared files. One frame's part was 
 
 **Cost.** A program that maps such an opening without `PROT_WRITE` has its `mprotect` and `mremap` trapped.
 
-**Test.** `picture-that-mprotect-makes-writable-on-the-file-server-gets-both-parts`.
+That has since been deleted, as a file server [takes no work](../shared-folders.md#the-file-server-as-a-worker).
+
+**Test,** for two clients. `picture-that-two-clients-map-is-whole-or-fails-aloud`.
 
 **Still open.** The job now fails aloud, but its picture is not whole: `mapped-picture-is-whole-though-mprotect-made-it-writable`.

@@ -4,4 +4,6 @@ Found by an independent test of the mends to shared files.
 
 **Cause.** The mend of [known-11](known-11.md) judged the inode's age, and not the name's. That mend has been taken out, so this is now one more form of known-11.
 
-**Open.** `local-file-that-a-frame-edits-and-removes-is-gone`.
+**Fix.** As for known-11.
+
+**Test.** `local-file-that-a-frame-edits-and-removes-is-gone`.

@@ -6,4 +6,5 @@ Found by reading, while [files-1010](files-1010.md) was mended. If another machi
 
 **Fix.** It goes to the agent of each node where the job has any process, which also answers for the files that it holds. The test is `scripts-large-temporary-file-lasts-after-its-removal`.
 
-**Still open** if the job has no process left on the node that opened the file: `moved-scripts-large-temporary-file-lasts-after-its-removal`. No listing names such a node, and to ask every node would cost a thousand messages for each question.
+No listing names a node that the job has left, and that still keeps a file open for it. To ask every node would cost a thousand messages for each question.
+So each node that is asked names the homes of the files that the job holds there, and those are asked too: `moved-scripts-large-temporary-file-lasts-after-its-removal`.

@@ -38,3 +38,5 @@ Both cannot be given. The choice between them is the user's, and `vp run` cannot
 The case `workstations-job-reads-the-artists-file-in-tmp-by-a-computed-name` asks for the right result, and is expected to fail.
 
 **An independent reading of the argument.** It holds. The contract gives every job the farm's one `/tmp`, says that it is not that of the machine where you type, and asks only for a warning if both have the name. The brief asks for no more, so the case wants what the contract forbids.
+
+**Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `computed-name-in-tmp-is-the-farms-as-under-ssh` asserts what is promised, in place of `workstations-job-reads-the-artists-file-in-tmp-by-a-computed-name`.

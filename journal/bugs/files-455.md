@@ -13,3 +13,7 @@ It is now read again once the lock is held, which keeps writers out. If the mode
 
 **Open.** A job is refused an SQLite database in WAL mode that another job has open on a machine that is being drained.
 The case `database-is-usable-though-another-job-has-it-open-on-a-drained-machine` asks for the right result, and is expected to fail.
+
+**Fix.** [A draining node is closed, and sealed only once it is empty](../closed-and-sealed.md). The second job is let in. The limit above is gone, with its case.
+
+**Test.** `database-is-usable-though-another-job-has-it-open-on-a-drained-machine`.

@@ -17,3 +17,7 @@ To admit the program instead was rejected. A drain's end rests on no process arr
 
 **Open.** A record lock fails after 20 s if its descriptor is shared with a program that cannot leave a node that is being drained.
 The case `log-can-be-locked-through-an-opening-that-a-drained-nodes-program-shares` asks for the right result, and is expected to fail.
+
+**Fix.** [A draining node is closed, and sealed only once it is empty](../closed-and-sealed.md). The program is let in, and the summoning of the file's home is deleted, with the case that held it to a refusal.
+
+**Test.** `log-can-be-locked-through-an-opening-that-a-drained-nodes-program-shares`.

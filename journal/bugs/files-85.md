@@ -29,3 +29,7 @@ A decoy can give the queue events of ours: see [files-1011](files-1011.md). But 
 A mend needs the writer's own events: every agent of the job would have to watch the folder before it lets a program run. That has not been tried.
 
 **An independent reading of the argument.** It does not hold. The contract says that a job which waits by inotify for another machine's writes fails aloud, with no exception for `/tmp` or hidden folders. Left to try are to fail those watches too when the missed change is the job's own, and to carry the writer's own events to the watcher.
+
+**Now loud.** A watch on `/tmp` itself, or on a hidden path by a program with threads, is refused with `ENOSPC` and a notice: `watcher-that-would-miss-a-change-fails-aloud`. No event is carried yet.
+
+**Now a watch is served only while its job is all on one node,** and the agent's looks are deleted: see [files-1011](files-1011.md). That case has replaced the three above which asked only for a notice or a failure.

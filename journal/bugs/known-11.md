@@ -11,4 +11,6 @@ A file's age was also a guess, wrong in both directions ([files-1316](files-1316
 **What a mend needs.** A removal must cost nothing until a process looks at that name on another machine. So it would have to travel with the process and its heirs without tying them, and every look in a local place would have to consult it, in `vsh` too.
 Even then `rm -f` looks first, so frames that each clear their own disk would be gathered on one machine.
 
-**Open.** `file-that-a-frame-removes-from-a-local-place-is-gone`.
+**Fix.** [A local place is always the submitting machine's](../local-places.md), so the removal is made there.
+
+**Test.** `file-that-a-frame-removes-from-a-local-place-is-gone`.

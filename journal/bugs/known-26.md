@@ -1,12 +1,8 @@
 # known-26: where root is squashed, `nobody` can destroy the history
 
-**Open.** If the file server squashes root, the user `nobody` can destroy the history.
-The case `nobody-cannot-destroy-the-history` asks for the right result, and is expected to fail.
+**Cause.** The server gives a root daemon's files to `nobody`. Seals ([room-705](room-705.md)) showed the damage, but nothing kept another copy.
 
-**Found by** the authors, who recorded it in SECURITY.md.
+**Fix.** Daemons that are root write the history as user 65533, which Debian reserves and no server squashes. It needs no account on any machine.
+A folder that this user cannot write or make is written as root, as before. So an earlier release's history goes on as it was, until the operator gives it to that user.
 
-**Cause.** The server gives the daemon's files to `nobody`. Seals ([room-705](room-705.md)) show the damage, but nothing keeps another copy. The case imitates such a server with `chown`.
-
-**Done so far.** The writer works from descriptors of folders that it opened without following `nobody`'s links, so a link that is swapped in cannot lead it elsewhere. A case that raced for that never failed on the old code, and was not kept.
-
-**To try.** Write as a user that is kept for the farm, which no server squashes. That needs such an ID on every machine, and a case that does not `chown` the files.
+**Test.** `nobody-cannot-destroy-the-history` gave every file to `nobody`, which no writer could escape. It now gives it root's files, as a server does. The guest's `history` case has a real server.

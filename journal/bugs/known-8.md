@@ -4,9 +4,12 @@ The history and `vp usage` leave out the time of a need's descendants after its 
 
 **Found by** an independent test of version 0.3.0.
 
-**Cause,** from reading. `part_in_period`; `journal/history.md`.
+**Cause.** An attempt's line was written when its command ended.
 
-Two designs were weighed, and neither was built. If the line waited until the room is free, `vp failures` would lack a frame whose parent has been told that it failed, for as long as a descendant runs.
-If a second line replaced the first, a figure that was told as `exact` would change, and the scribe would rewrite the job's file for each such frame. A separate kind of line for the remainder would avoid both, but changes what the files' readers see.
+**Fix.** The line is still written then, so that `vp failures` has a frame whose parent has been told of it. If descendants hold the room for another 250 ms or more, a second account replaces it, with `lingered`. That makes the scribe write the job's file anew, once a round.
 
-**Open.** It is shown by `history-counts-the-room-that-a-frames-descendants-hold`.
+To hold the first line back was rejected, since a node's death would then list a finished frame as lost. A separate kind of line would have changed every reader.
+
+**What is left.** Descendants count only on the node where the command ended, and only if that lives until they end. The time for which a moving frame is frozen between two nodes is charged to nobody.
+
+**Test.** `history-counts-the-room-that-a-frames-descendants-hold`.

@@ -13,3 +13,6 @@ A first attempt allowed 32, and counted no members for them. They were written o
 Test: `flood-of-group-signals-deafens-no-node`.
 
 It costs a number in each answer to a wave. While a node is silent, a user's storm of signals to a large group reaches the other members more slowly.
+
+**The case was at its limit.** On a host with slow memory it failed 8 runs of 10 with 9c80b441, ten at a time, and 9 of 10 later. Four fifths of the node's time went into fetching the 150,000 members, one after another.
+A wave now asks for each member's memory 16 places ahead. The victim's four steps then took 7 to 8 s in three runs, beside 20 s with 9c80b441.

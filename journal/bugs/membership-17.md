@@ -38,3 +38,5 @@ A user sees: if one etcd machine is put back from a snapshot of its disk and mem
 The case `status-survives-one-etcd-machine-put-back-bit-for-bit` asks for the right result, and is expected to fail.
 
 **An independent reading of the argument.** It holds as long as two members that merely crashed need no third. A hypervisor's generation ID would tell the two cases apart, where there is one.
+
+**Ended as a stated limit,** which is no fix: [it has no fix](../same-on-linux.md). `status-survives-one-etcd-disk-put-back-bit-for-bit` asserts what is promised, in place of `status-survives-one-etcd-machine-put-back-bit-for-bit`.

@@ -5,3 +5,7 @@
 **Found by** a test that failed now and then.
 
 It now gets 24, 300 ms in all. `move-waits-300-ms-for-a-kernel-file-to-be-closed` holds us to that. The failure was seen only once, so no test shows that it is enough. A program that keeps such a file open is refused that much later.
+
+**It was not enough.** The same test failed again on a busy machine, with `memory.stat`. Each of a JVM's looks is several trapped calls, so a compiler thread that is short of processor time can be in one at every stop.
+A cgroup's file that is open for reading no longer keeps a program from moving. It stays open where it was, and reads go there, as they go to the old cgroup's file when Linux moves a process to another.
+To open it again would fail where the destination has no such cgroup, and a copy of its text would give a monitor the same figures for ever. The test is `program-that-is-reading-a-file-of-its-cgroup-moves`.

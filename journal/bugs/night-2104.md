@@ -9,3 +9,5 @@
 **Not mended.** A folder above an input that is renamed away and back: `frame-whose-inputs-folder-was-swapped-while-it-ran-is-rendered-again`. A link that is turned and put back during a run that is then cut short together with its job.
 
 **Test.** `frame-whose-input-was-put-back-while-it-ran-is-rendered-again`.
+
+**Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `input-whose-folder-was-swapped-and-put-back-is-unchanged-as-for-make` asserts what is promised, in place of `frame-whose-inputs-folder-was-swapped-while-it-ran-is-rendered-again`.

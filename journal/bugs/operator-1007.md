@@ -8,6 +8,6 @@ Found by an independent test of the operator's tools. The machine where a job wa
 
 **Cost.** A new field, a write to etcd for each new program of a job with `--retry`, and the model's reading of that program.
 
-**Not mended.** Libraries and other files are not recorded, nor is a program that a real program ran on the model outside any need. For those, an outdated machine that the last attempt never met can still become the model.
+**What it left,** libraries and other files, is [night-1100](night-1100.md).
 
 **Tests.** `next-attempt-passes-over-a-machine-that-missed-the-renderers-upgrade`, `next-attempt-is-held-to-the-renderer-behind-its-wrapper`.

@@ -13,6 +13,4 @@ The guide now gives the way out, which `store-comes-back-from-the-one-disk-that-
 All three disks and all that the guards hear are the same in both, even if the survivor led until the cut. A store that returns in the first answers "no such job", or honours the revoked ticket, in the second.
 To confirm records on all three would mend it, but the store would then stop with any one member.
 
-Since [operator-2301](operator-2301.md) the way out is shorter: the survivor's database need be restored only there.
-
 **An independent reading of the argument.** It holds. The contract promises progress only with a majority of etcd, and has a member with an empty disk catch up before it votes. The survivor cannot prove that it has every confirmed record, so to wait for the operator is right.

@@ -6,6 +6,4 @@ If `history` names a mount of its own and that is late, attempts are written to 
 
 **Cause.** The mend of operator-2209 guards only a history inside `scratch` (`daemon/services.cc:17`). `annals/writer.cc` takes any folder at that path.
 
-**Not tried.** A bare mount point is an empty folder, as is a history that is new or has been cleared, so the scribe cannot refuse it. It would have to keep what it writes to an empty folder, watch for that path to name another, and write it all again.
-
-**Open.** The case `history-is-kept-while-its-own-mount-is-late` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Mended.** The history must be in a [declared folder](../shared-folders.md), and the scribe writes only while it has that. The test is `history-is-kept-while-its-own-mount-is-late`.

@@ -4,8 +4,10 @@ The history shows every user the arguments of a shell function under `need`, whi
 
 **Found by** an independent test of the operator's tools.
 
-**Cause.** An attempt is recorded with the expanded words of `need`, while `vp ps` lists the shell that runs the function.
+**Cause.** An attempt was recorded with the expanded words of `need`, and `vp ps` showed them while it was queued.
 
-**Not tried.** Leaving a function's arguments out is one line in `Waiter::command_words`. But then `vp frames` and `vp failures` could not say which frame `need render_frame 12` was, and scripts that read `command` would break. A mend must show them to the job's user and to operators alone, and the history's files are open to all. `vp ps` shows them too, while the need is queued.
+**Fix.** A function's arguments are shown as `...`, unless they are whole numbers. To leave out all would have left `vp failures` unable to say which frame `need render_frame 12` was. To show them only to the job's user would take a secret for each user, since the history's files are open to all.
 
-**Open.** The case `functions-arguments-are-not-in-the-public-history` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Cost.** A secret that is only digits is still shown. Other arguments need `--name` to be told apart.
+
+**Test.** `functions-arguments-are-not-in-the-public-history`.

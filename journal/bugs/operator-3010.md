@@ -8,4 +8,6 @@ A `--retry` job that was given a file on one machine's own disk is not run again
 
 **Tried, and undone.** A wait of 30 minutes ([the patch](../paths/half-an-hour-for-a-jobs-own-machine.patch)) was only a longer bound, and brought [operator-4900](operator-4900.md) and [operator-4903](operator-4903.md).
 
-**Open.** The case `retried-job-goes-on-though-its-own-machine-boots-a-minute-later` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** There is no limit. [A local place is always the submitting machine's](../local-places.md), and a process that needs it waits, and says so.
+
+**Test.** `retried-job-goes-on-though-its-own-machine-boots-a-minute-later`.

@@ -10,7 +10,7 @@
 
 **Not chosen.** Letting a draining node take processes back. A drain ends on the ground that nothing more can come, and a connection to localhost fetches nobody.
 
-**Tests.** `drain-parts-no-script-from-its-frames-local-picture` and `drain-keeps-a-script-that-has-removed-its-own-file-with-its-helpers-port`.
+**Tests.** `drain-parts-no-script-from-its-frames-local-picture` and `drain-keeps-a-script-whose-own-queue-is-gone-with-its-helpers-port`.
 
 **Cost.** A script stays on a draining node for as long as its job has an anchor there, and is lost if the node is switched off although the drain gave 1.
 

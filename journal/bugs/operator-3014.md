@@ -8,4 +8,6 @@
 
 **Not tried.** The file's home knows only the nodes of its holders, so to end just them takes a new message. To end the whole job would lose frames that never used the file.
 
-**Open.** The case `drain-keeps-its-deadline-though-a-file-cannot-move` asks for the right result, and is expected to fail. It fails on 0.3.0 too.
+**Fix.** At the deadline such a file no longer holds the drain. It serves until the node stops, and is then lost as in a crash. See [closed and sealed](../closed-and-sealed.md).
+
+**Test.** `drain-keeps-its-deadline-though-a-file-cannot-move`.

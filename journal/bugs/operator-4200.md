@@ -12,4 +12,4 @@ With the snapshot on all three, two run with empty logs and the one that has the
 **Rejected.** To ask on the clients' port: etcd opens that only once it has a leader. To start beside any running member: two different snapshots would then part in silence.
 A mark on the source's disk would be copied with the disk. Our first version looked for `[]`, but etcd answers `null`.
 
-**Tests.** `restored-data-survives-a-reboot-of-the-only-member-that-has-it` and `restored-store-returns-though-the-first-member-to-start-reboots`, and over TLS `restored-data-survives-a-reboot-of-the-only-machine-that-has-it`.
+**Tests.** `restored-data-survives-a-reboot-of-the-only-member-that-has-it` and `restored-store-returns-though-the-first-member-to-start-reboots`, and over TLS `restored-farm-survives-a-reboot-as-it-starts`.

@@ -6,4 +6,6 @@ As in [operator-3300](operator-3300.md), but the reboot since the copy was that 
 
 **Cause.** When all three reboot, the best two keep their IDs (`compare_with_waiters`, src/cli/guard/guard.cc:203-218). So the copy passes `can_elect` (standing.cc:17), and looks like a disk that lags.
 
-**Open.** Shown by `store-waits-beside-one-empty-disk-and-a-copy-from-before-a-power-cut`. It fails on 0.3.0 too.
+**Fix.** An empty disk is no lesser log, so the store waits, and names `vp cluster vouch`. See [the reasons](../restoring-etcd.md).
+
+**Test.** `store-waits-beside-one-empty-disk-and-a-copy-from-before-a-power-cut`.

@@ -6,4 +6,6 @@ The job fails aloud, though the drain waited for the child.
 
 **Cause.** A draining node takes nobody. A parent stays only if it is on that node, the child has made its thing before the drain looks, and the drain has no deadline. The same holds for the users of a port or FIFO that is made later.
 
-**Open.** The case `drain-lets-a-script-have-a-picture-that-is-begun-later` asks for the right result, and is expected to fail.
+**Fix.** [A draining node is closed, and sealed only once it is empty](../closed-and-sealed.md). A job that has written in a local place keeps it from being sealed, and its script is let back in. A port that is opened later is a limit of localhost, which the manual states.
+
+**Test.** `drain-lets-a-script-have-a-picture-that-is-begun-later`.

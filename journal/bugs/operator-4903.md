@@ -9,3 +9,5 @@ It used to be run again on another machine after a minute.
 **Fix.** That mend was undone.
 
 **Test.** `retried-job-with-only-its-log-on-a-lost-machine-is-run-again`.
+
+Since [a local place is always the submitting machine's](../local-places.md), such an attempt waits for that machine on purpose, and says so. Its case is now `retried-job-waits-for-the-machine-that-has-its-log`.

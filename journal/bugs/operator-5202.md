@@ -8,4 +8,4 @@ If a job's `--output` is on its machine's own disk and that machine has lost the
 
 **Fix.** Only a job that was given its machine's own files waits for that machine's mounts.
 
-**Test.** `shot-with-a-local-log-is-resumed-elsewhere-when-its-machine-lacks-the-mount`.
+**Test.** `shot-with-a-local-log-is-resumed-once-its-machine-has-the-mount`.

@@ -1,6 +1,6 @@
 # operator-6204: a farm's only worker takes no work with a new scratch
 
-Found by an independent test of the operator's tools. **Open.**
+Found by an independent test of the operator's tools.
 
 A farm's only worker takes no work after `scratch` is made anew, if a retired worker had the old one.
 
@@ -9,3 +9,5 @@ A farm's only worker takes no work after `scratch` is made anew, if a retired wo
 **Release.** 0.3.0 passes.
 
 **Test.** `only-worker-takes-work-with-a-new-scratch-though-another-was-retired`.
+
+**Mended.** The vote is gone. `vp cluster mark` [declares the new folder](../shared-folders.md).

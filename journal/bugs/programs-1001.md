@@ -18,4 +18,4 @@ The cases are `ended-childs-output-is-all-in-its-pipe` and the seeded `far-pipes
 
 **Cost.** Those readers are stepped until they have read what was owed. That is slow: see [programs-1303](programs-1303.md). The daemon has a new message for the agent, `OwePipe`.
 
-The pipe still holds more than Linux's would: see [programs-1101](programs-1101.md).
+The pipe still held more than Linux's would: see [programs-1101](programs-1101.md).

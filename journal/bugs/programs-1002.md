@@ -12,5 +12,4 @@ It claims the stream from a coordinator before it locks its proxy (`native/calls
 It first waits for the holder's output, which the next holder's could otherwise pass. The cases are `lock-on-the-clients-pipe-keeps-its-writers-apart` and `lock-on-a-pipe-ends-by-unlock-close-or-exit`.
 A lock that changes nodes costs four messages or more, and a waiter tries about eight times a second.
 
-**Still open.** A cluster of a single machine has no registrars of locks, so its nodes are not kept apart: `lock-on-the-clients-pipe-keeps-a-single-machines-nodes-apart`.
-By reading only: nothing is claimed for a shared lock, or one that begins after the first byte, and a claim does not keep out a program that has the kernel's own pipe at its home.
+**Mended.** A single machine's cluster now has the registrars for these locks too (`ties/stream_locks.h`): `lock-on-the-clients-pipe-keeps-a-single-machines-nodes-apart`. By reading, nothing is claimed for a shared lock, or one that begins after the first byte.

@@ -1,10 +1,16 @@
-# promises-5300: on a busy farm, a write can still succeed after `wait` has returned the pipe's last reader
+# promises-5300: on a busy farm, a write could succeed after `wait` had returned the pipe's last reader
 
-Found by an independent test of the last fixes, with the promise check. It breaks P113, and needs no fault. It is another form of [promises-12](promises-12.md).
+Found by an independent test, with the promise check. It broke P113 with no fault, once in 844 under seed 530013 and once in 3,168 under seed 530015. It is another form of [promises-12](promises-12.md).
 
-**How it showed.** The reader was a `vsh` that moved to another machine and executed `head`. Its parent collected it, and the parent's next write succeeded.
-That happened once in 844 under seed 530013, and once in 3,168 under seed 530015, which had no faults. 0.3.0 does it too.
+**Cause.** The reader had executed `vsh`, and so had become a managed shell. Its real process is killed then, and has its descriptors until it has had a processor to die on. `wait` waited for that for only a second, lest it be stuck.
+Programs run 10 nicer than their neighbours, so on a busy machine a second can pass. With the reader in the idle class beside 150 busy processes, the late write came in every run. With 90 it came in one of two, and with 24 never.
+The first case did not fail in nine runs of the old build on a crowded host, so that these were its causes is an inference.
 
-**Cause.** Not found.
+**Fix.** The second counts only while the kernel keeps that process asleep. One that only lacks a processor is waited for.
+By reading, the agent's own close of the read end could also queue behind another pipe's sweep, and come one turn of its loop after `wait` had returned. `wait` now joins the same queue. No test shows that.
 
-**Open.** `write-fails-once-a-far-program-that-read-is-collected` failed one run in five. The check's client `late_writes`, named 30 times in `--only`, shows it too.
+**Wrong guesses.** A close that waits for the writer's own sweep was not it: 400 rounds showed no late write. Nor does a new program inherit the agent's descriptors. Busy loops outside the job starved nothing, since the kernel shares a core by sessions.
+
+**Cost.** A `wait` can take as long as a killed process of its job takes to get a processor.
+
+**Tests.** `write-fails-once-a-starved-reader-is-collected` and `write-fails-once-a-far-program-that-read-is-collected`.

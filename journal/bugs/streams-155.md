@@ -12,5 +12,4 @@ The case is `another-users-file-with-the-same-inode-number-does-not-fail-a-job`.
 
 **Mended.** A log is [known by its mount's path too](../log-keepers.md). Two mounts of one FUSE program cannot be told apart. That is a **stated limit**, since it only delays, or fails aloud.
 
-**Open.** Two logs with one inode number, on two mounts of one FUSE program, share a keeper, which can delay appends or fail a job.
-The case `another-users-file-with-the-same-inode-number-on-fuse-does-not-fail-a-job` asks for the right result, and is expected to fail.
+**Mended.** On FUSE a log is known by the marker of its [declared folder](../shared-folders.md#the-file-server-as-a-worker) too. Ignored mounts of one FUSE program are still not told apart. The test is `another-users-file-with-the-same-inode-number-on-fuse-does-not-fail-a-job`.
