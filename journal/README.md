@@ -2,6 +2,11 @@
 
 One file for each decision: the problem, what we tried, what we chose, and what went wrong.
 
+Four hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3.0, and 9c80b441 its fixes. Other hashes name working builds, and those after 9c80b441 were not kept.
+*The brief* and *the contract* are the requirements to which vproc was written, and [the promises](../docs/promises.md) state them. *A review* is a study of one area, with its own measurements, made before that area was changed.
+
+[`paths/`](paths) has the code of designs that were tried and not kept, as patches. Each is linked from the entry that weighs it, and may no longer apply.
+
 [Compiling a folder's sources together](build-time.md) says why the build is in groups.
 [Tiers of tests](test-tiers.md) says why most cases share their cores.
 
@@ -21,7 +26,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Ties: things that exist on one machine only](ties.md)
 - [A local place is the submitting machine's](local-places.md)
 - [A draining node is closed, and then sealed](closed-and-sealed.md)
-- [Exact shared files on NFS: epochs](epochs.md)
+- [Exact shared files on NFS: epochs](epochs.md), and [the tests that changed](retired/epochs.md)
+- [One table of what passes news](news-table.md)
 - [Late writes: a machine fences itself from the file server](late-writes.md)
 - [Kept frames: a frame outlives its node](kept-frames.md)
 - [Orphaned groups: the stopped member remembers](orphaned-groups.md)
@@ -30,6 +36,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Answers without a settled view](settling.md), and [the tests that changed](retired/settling.md)
 - [One roll call for each view, and what else a slow farm must not do](roll-call.md)
 - [Named hand-offs](named-hand-offs.md)
+- [The prompt beside a silent machine](silent-ctrl-c.md)
 - [Keeping each wave among the nodes of its job](prefaces.md)
 - [4,000 nodes that keep failing](largest-farm.md)
 - [The end of a job needs no fan-in](job-end.md)
@@ -79,7 +86,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Reads and writes that never wait at the home](stream-calls.md)
 - [Knowing when a pipe has no writer left](stream-holders.md)
 - [Files and pipes that outlive their homes](lost-homes.md)
-- [Files that are redirected to `vp run`](redirected-files.md)
+- [Files that are redirected to `vp run`](redirected-files.md), and [the tests that changed](retired/streams.md)
+- [`vp run render >log` on another machine](far-client-files.md)
 - [One keeper for each log](log-keepers.md)
 - [Why a far append took 25 ms](slow-appends.md)
 - [Output that does not wait, and input that is lent](write-behind.md)
@@ -146,7 +154,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Tickets, root, and changing the secret](access.md)
 - [Large shells beside small jobs: images in pieces, and rests](large-shells.md)
 - [Room: who matches waiting work to free room](room.md)
-- [The matcher keeps its books through views](matcher-tenure.md)
+- [The matcher keeps its books through views](matcher-tenure.md), and [the tests that changed](retired/matcher.md)
 - [Steering: priorities, limits and accounts](steering.md)
 - [Devices](devices.md)
 - [Sick machines, and retries elsewhere](sick-machines.md)
@@ -178,6 +186,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The promises, checked from outside](promise-check.md)
 - [Twenty programs, tried by somebody else](twenty-programs.md)
 - [A reading of the tree, and a newcomer's first hour](review.md)
+- [Ordinary nights and large failures at 9c80b441](ordinary-nights.md)
 - [A studio's tasks, tried again](studio-trial.md)
 - [Counting frames, running a job again, and limits on memory](progress.md)
 - [What proves that a job's counts are exact](proof-of-counts.md)
@@ -193,4 +202,5 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Second readings](readings): what was tried against the fixes, and whether changed tests are as strict as before
 - [What the fixes cost](cost-of-fixes.md)
 - [The limits that version 0.2.0 admitted](admitted-limits.md), and what became of each
+- [Bugs that became stated limits](retired/stated-limits.md)
 - [The small changes of 0.3.0, and of the fixes before it](small-changes.md)

@@ -55,6 +55,11 @@ Before it was built, a six-line wrapper imitated it: four open cases passed, and
 
 **Cost.** Checkpoints take room in `scratch`. Each need with `-o` makes and removes two folders, and looks at its outputs twice. A script that makes its inputs' links anew loses its checkpoints ([night-3403](bugs/night-3403.md)).
 
+## Counts
+
+Eight more bugs came from the two records of a job's needs, the running totals and the history, which must agree after failures. One record for both was rejected. It would have ended only two of them,
+counts would depend on the file server, and a farm may have no history. The two worst need a durable write before each frame's status is told. So they were mended singly, or [stay known issues](same-on-linux.md#they-do-not-hold-and-stay-known-issues).
+
 ## Receipts and outputs
 
 A receipt serves once in each later attempt: the need claims it with `O_EXCL`. The attempt that makes a receipt claims it too, or a loop of passes would skip all but the first.

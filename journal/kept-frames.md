@@ -23,6 +23,7 @@ The prototypes are in [paths/](paths): `kept-frames-prototypes.patch` and `kept-
 | The agent saves an image when it loses its daemon | Blender went on from 82 MB with the same picture. But the dead process wrote 6.6 s after its death, a bash wrapper gave 0 with no picture, PIDs changed and a licence socket was refused. 600 frames of 64 GB take 8.5 hours at 10 Gbit/s |
 | A new daemon adopts the agent | Not built. It needs aliases for PIDs and a copy of the core's state, and 114 structs would have to last across releases |
 | Nodes speak two protocols | Not built. A release of "only fixes" changed 82 layouts of 428, and a restart would still kill what cannot move |
+| A restart is a drain into a second node on the same machine | Not built. It needs two protocols too, and a frame's memory twice. One that cannot move holds a spare node number for hours, and 4,000 machines leave only 80 |
 | A keeper over a lone `vsh`, traced (T) | Right after a cut, a pause, a crash, a restart and a change of protocol. Slow, as below |
 | **A keeper over a plain process tree (U)** | As right, and no call is imitated |
 

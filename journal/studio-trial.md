@@ -46,6 +46,21 @@ The same scripts ran again on 76a2b23f, with the same faults. No task was imposs
 
 For 20,000 frames `vp status` took 0.15 s when most were done, and 0.45 to 0.63 s while some 400 began each second on the same four cores.
 
+## What the first trial proposed, and was not built
+
+None of these was measured.
+
+| Proposal | What there is instead |
+|---|---|
+| `vp drain --all --park`, so that frames outlast an upgrade | [Kept frames](kept-frames.md#not-built). A parked image has the PIDs and streams of an attempt that is lost |
+| A program `each`, like `xargs` | [`need --each`](one-line-shots.md) |
+| To export `OMP_NUM_THREADS`, and `need -c 8+` for "at least 8" | `VP_CORES`. The count must be passed to the renderer |
+| `need --stall S`, and a listing of frames whose logs are quiet | `--timeout`, and `vp frames`, which lists the oldest first |
+| `vp run --notify COMMAND`, and `need --after` for single frames | A job with `--after-any`, or a Makefile |
+| To delete `vp failures`, and not to count evictions as failed | Nothing. `vp status` does not count them |
+| A read-only `vp web` for the whole studio | Nothing |
+| A certificate for each machine, which can be revoked alone | Nothing. A desk or a rented machine holds the farm's key, and the manual says so |
+
 ## Other trials of the same builds
 
 | Trial | Result |

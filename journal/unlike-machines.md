@@ -98,3 +98,16 @@ Each program began on its own machine's monotonic clock, so a deadline from a sc
 gives its zygote a time namespace. So it costs nothing for each program. It is as exact as NTP.
 
 A process's start in `/proc` was counted from a boot time that had been rounded down to the second. So it could lie in the future, and `ps` showed an age of 130 years. It is now counted from the job's clock, and is never later than now.
+
+## Two designs from a review of 9c80b441
+
+**A digest of listed software, in place of comparing every path.** The operator would list the tools' folders, each node would keep one digest of them, and a job would run only where that is its home's. It would delete most of 1,524 lines.
+It was not built. Unlisted libraries and data would go unchecked, one odd file would cost a whole machine, and this mechanism had only two open bugs. Nor would a farm with NFS gain speed, since the trap is the cost and not the comparison:
+
+| ms for 2,000 local files, the median of three | Linux | Far | Far, with nothing compared | The same, beside an unused imitation of NFS |
+|---|--:|--:|--:|--:|
+| `find` | 7 | 66 | 16 | 70 |
+| `git status` | 7 | 63 | 16 | 76 |
+
+**No trap for a program whose latest news is older than NFS's cache time.** That is exact, since a client trusts an answer for at most `acregmax` or `acdirmax`. [Kept frames](kept-frames.md#fresh-files-at-the-start) start so.
+It was not built for traced programs: it needs the digests above, and a far Blender frame costs only 1.15 times Linux's.
