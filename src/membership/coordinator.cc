@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "link/fleet_settings.h"
 #include "membership/host_names.h"
 
 namespace vproc::membership {
@@ -81,7 +82,7 @@ void Coordinator::on(const Join& join, ViewNumber view, const Peer& from) {
     if (enrolment.alive && enrolment.nonce == join.nonce) return watch_.hear_joiner(from.node, join);
     if (!enrolment.alive && view < enrolment.changed) return;  // It may be a replay from before its death.
   }
-  Applicant applicant{join, from.address, context_.now()};
+  Applicant applicant{join, from.address, context_.now(), view};
   if (is_admissible(from.node, applicant)) applicants_[from.node] = std::move(applicant);
 }
 
@@ -362,6 +363,11 @@ void Coordinator::forget_transient_leavers(Charter& next) const {
 // incarnation gone, so it waits for no verdict.
 bool Coordinator::is_admissible(NodeId node, const Applicant& applicant) const {
   if (context_.now() - applicant.heard > context_.timing().suspicion) return false;
+  // We may have taken its application before we heard that it was forgotten. Its claim is then void.
+  const auto record = context_.charter.nodes.find(node);
+  if (record != context_.charter.nodes.end() && is_forgotten(record->second.member) &&
+      applicant.view < record->second.changed)
+    return false;
   const std::size_t majority = majority_of(context_.charter.coordinators.size());
   const Enrolment* old = context_.charter.find_alive(node);
   if (applicant.join.inviters < majority && (old == nullptr || watch_.hears_coordinators())) return false;

@@ -36,6 +36,7 @@ class Coordinator {
     Join join;
     std::string address;
     Instant heard;
+    ViewNumber view = 0;  // The latest that it knew.
   };
 
   bool is_behind() const;

@@ -129,25 +129,33 @@ TEST(Numbers, AClaimThatWasNeverUsedIsTakenOverWhenNoNumberIsLeft) {
   EXPECT_EQ(farm.claim("next", "10.0.0.2:7402", max_node), max_node);
 }
 
+void expect_a_forgotten_daemon_to_stay_out(std::uint64_t seed) {
+  ChangingFarm farm(seed, [](MembershipOptions& options) { options.claimed_in = 0; });
+  Fleet& fleet = farm.fleet;
+  const auto stall = [&] {
+    fleet.pause(sixth);
+    EXPECT_TRUE(fleet.run_until([&] { return !fleet.is_member(sixth); }, 30s));
+    fleet.run_for(2s);
+  };
+  stall();
+  fleet.resume(sixth);
+  farm.await_whole();
+  EXPECT_TRUE(fleet.displaced().none());
+  stall();
+  EXPECT_EQ(farm.edit({sixth, true}), std::nullopt);
+  fleet.resume(sixth);
+  EXPECT_FALSE(fleet.run_until([&] { return fleet.is_member(sixth); }, 15s));
+  EXPECT_EQ(nodes_in(fleet.displaced()), std::vector{sixth});
+}
+
 TEST(Numbers, ADaemonThatWasForgottenWhileItStalledJoinsNoMoreUnderItsClaim) {
-  for_each_seed(Seeds::fresh(20), [](std::uint64_t seed, bool) {
-    ChangingFarm farm(seed, [](MembershipOptions& options) { options.claimed_in = 0; });
-    Fleet& fleet = farm.fleet;
-    const auto stall = [&] {
-      fleet.pause(sixth);
-      EXPECT_TRUE(fleet.run_until([&] { return !fleet.is_member(sixth); }, 30s));
-      fleet.run_for(2s);
-    };
-    stall();
-    fleet.resume(sixth);
-    farm.await_whole();
-    EXPECT_TRUE(fleet.displaced().none());
-    stall();
-    EXPECT_EQ(farm.edit({sixth, true}), std::nullopt);
-    fleet.resume(sixth);
-    EXPECT_FALSE(fleet.run_until([&] { return fleet.is_member(sixth); }, 15s));
-    EXPECT_EQ(nodes_in(fleet.displaced()), std::vector{sixth});
-  });
+  for_each_seed(Seeds::fresh(20),
+                [](std::uint64_t seed, bool) { expect_a_forgotten_daemon_to_stay_out(seed); });
+}
+
+// Under this seed, two coordinators take its application before they hear that it is forgotten.
+TEST(Numbers, ADaemonThatWasForgottenIsNotAdmittedByACoordinatorThatHearsOfItLate) {
+  expect_a_forgotten_daemon_to_stay_out(1456647868);
 }
 
 TEST(Forgetting, TakesADownNodesTagsAndReasonAndRefusesALivingOne) {
