@@ -144,8 +144,16 @@ That cause is inferred. The failure is too rare for a test to show the mend: nei
 
 `e2e_detached` failed once as 70 suites were starting together: a script's twelve children all began on its own node. It passed 16 further runs under load.
 We first blamed a new farm whose workers had not yet seen the shared folders. A second reader showed that this was wrong: the farm had served three tests, and the job was the first through a workstation that had just been rebooted.
-**The cause is unknown.** A child begins beside its parent while its job's tracker is a suspect, which a node that has just returned may be. That costs only an even spread.
-The test now waits until each worker has been given something, so it no longer covers that moment.
+We then made the test wait until a job with random placement had reached each worker. It failed again, just after that wait: the next job had begun on another node.
+
+The cause was [chance-8000](bugs/chance-8000.md), and had nothing to do with load. We switched the workstation off for 2 to 3 s, and ran four jobs through it as soon as it was listed as up.
+
+| | Reboots after which a job stayed on one node |
+|---|--:|
+| Before | 18 of 24 |
+| With suspicions that end with their incarnation | 0 of 24 |
+
+The wait is gone from the test.
 
 ## Two failures in four minutes
 

@@ -56,6 +56,10 @@ void Lease::beat() {
 }
 
 void Lease::on_new_charter() {
+  const ViewNumber earlier = std::exchange(view_, context_.charter.number);
+  for (auto& [coordinator, grantor] : grantors_)
+    grantor.suspects = without_later_lives(grantor.suspects, earlier);
+  set_suspects(without_later_lives(suspects_, earlier));
   if (std::exchange(term_, context_.charter.term) == context_.charter.term) return;
   // A new term must not make a deaf node look well.
   auto before = std::exchange(grantors_, {});
@@ -64,7 +68,7 @@ void Lease::on_new_charter() {
   beat();
 }
 
-void Lease::on(Acknowledgement ack, NodeId from) {
+void Lease::on(Acknowledgement ack, ViewNumber view, NodeId from) {
   const auto found = grantors_.find(from);
   const Instant sent(ack.sent);
   if (ack.since != since_ || found == grantors_.end() || sent > context_.now()) return;
@@ -80,13 +84,10 @@ void Lease::on(Acknowledgement ack, NodeId from) {
     context_.note_lossy();
   }
   hints_ = std::move(ack.hints);
-  grantor.suspects = ack.suspects.unpack().reset(number_of(context_.here()));
+  grantor.suspects = without_later_lives(ack.suspects.unpack(), view).reset(number_of(context_.here()));
   // A coordinator hears from all the others at each beat, so a second opinion costs it no time.
   const bool wants_second_opinion = ack.hears_badly || context_.charter.is_coordinator(context_.here());
-  const NodeSet suspects = wants_second_opinion ? seconded_suspects_of(from) : grantor.suspects;
-  if (std::exchange(suspects_, suspects) != suspects && context_.hooks.suspects_changed) {
-    context_.hooks.suspects_changed(suspects_);
-  }
+  set_suspects(wants_second_opinion ? seconded_suspects_of(from) : grantor.suspects);
   if (ack.term == term_ && ack.lease > 0s) {
     grantor.until = std::max(grantor.until, sent + std::min(ack.lease, context_.timing().lease));
     extend();
@@ -94,6 +95,20 @@ void Lease::on(Acknowledgement ack, NodeId from) {
     // Ask again soon, but only of a coordinator that has time to refuse promptly.
     next_beat_.set_within(context_.timing().heartbeat / 4);
   }
+}
+
+// A suspicion that was held in `view` says nothing of an incarnation that has joined since.
+NodeSet Lease::without_later_lives(NodeSet suspects, ViewNumber view) const {
+  for (const NodeId node : nodes_in(suspects)) {
+    const Enrolment* enrolment = context_.charter.find_alive(node);
+    if (enrolment != nullptr && enrolment->member.since > view) suspects.reset(number_of(node));
+  }
+  return suspects;
+}
+
+void Lease::set_suspects(const NodeSet& suspects) {
+  if (std::exchange(suspects_, suspects) != suspects && context_.hooks.suspects_changed)
+    context_.hooks.suspects_changed(suspects_);
 }
 
 // A coordinator that loses packets suspects healthy nodes, and work would wait for those.

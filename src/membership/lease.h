@@ -33,7 +33,7 @@ class Lease {
 
   void beat();
   void on_new_charter();
-  void on(Acknowledgement ack, NodeId from);
+  void on(Acknowledgement ack, ViewNumber view, NodeId from);
 
  private:
   struct Grantor {
@@ -44,6 +44,8 @@ class Lease {
     bool is_deaf_to() const { return unanswered >= 4; }
   };
 
+  NodeSet without_later_lives(NodeSet suspects, ViewNumber view) const;
+  void set_suspects(const NodeSet& suspects);
   NodeSet seconded_suspects_of(NodeId coordinator) const;
   void extend();
   bool hears_all_but(NodeId coordinator) const;
@@ -52,6 +54,7 @@ class Lease {
   Context& context_;
   const ViewNumber since_;
   const Wishes& wishes_;
+  ViewNumber view_ = 0;
   ViewNumber term_ = 0;
   std::uint8_t serial_ = 0;
   std::map<NodeId, Grantor> grantors_;  // The coordinators of that term. Grants of two terms never add up.

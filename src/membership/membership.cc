@@ -127,7 +127,7 @@ void Membership::Agent::receive(std::string_view bytes) {
                    if (!lease || ack.since != lease->since()) return;
                    if (ack.lease > 0s) expect_coordinators();
                    if (coordinator) coordinator->on(ack, from.node);
-                   lease->on(std::move(ack), from.node);
+                   lease->on(std::move(ack), view, from.node);
                  },
                  [&](const Votes& votes) {
                    if (coordinator) coordinator->on(votes, view, from.node);

@@ -70,7 +70,6 @@ class Workstation(RigTest):
         def nodes_used(place, children):
             script = f"whereami; while [ $((i += 1)) -le {children} ]; do whereami & done; wait"
             return set(self.rig.must("run", "--place", place, "-c", script, node=5).split())
-        eventually(lambda: nodes_used("random", 100) >= set("1234"), "the farm to settle after the workstation's return")
         self.assertEqual(nodes_used("auto", 12), set("1234"))
         self.assertEqual(nodes_used("random", 100), set("1234"))  # Twelve would miss a node once in forty runs.
         self.assertNotIn("5", nodes_used("here", 12))

@@ -82,6 +82,23 @@ TEST_F(MembershipTest, ASilentNodeIsASuspectLongBeforeItsVerdictAndIsClearedWhen
   EXPECT_EQ(fleet->expulsions(), 0);
 }
 
+// Else work would avoid a node that is listed as up, and its jobs' children would stay beside their parents.
+TEST_F(MembershipTest, ANodeThatReturnsIsNoSuspectForItsLastLifesSilence) {
+  for (Duration outage = 2s; outage < 5s; outage += 100ms) {
+    form({.nodes = 8});
+    const NodeId victim = fleet->any_bystander();
+    const auto is_suspect = [&] {
+      return std::ranges::any_of(all_but(victim),
+                                 [&](NodeId node) { return fleet->suspects_of(node)[number_of(victim)]; });
+    };
+    fleet->crash(victim);
+    fleet->run_for(outage);
+    fleet->start(victim);
+    ASSERT_TRUE(becomes_whole(5s));
+    EXPECT_FALSE(is_suspect() || fleet->run_until(is_suspect, 2s)) << outage / 1ms;
+  }
+}
+
 TEST_F(MembershipTest, ACrashJustAfterACoordinatorsAndTheStoresLeadersIsAVerdictInTime) {
   for (Duration gap = 0s; gap < 6s; gap += 300ms) {
     form({.nodes = 8});
