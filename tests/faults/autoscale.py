@@ -111,7 +111,8 @@ def run(options, rig):
     (rig.files / "out").mkdir()
     (rig.files / "frame").write_text(FRAME)
     (rig.files / "frame").chmod(0o755)
-    scaler = rig.spawn(ROOT / "examples/autoscaler", "--tag", "cloud", "--cores", CORES, "--most", options.machines, "--every", 1,
+    autoscaler = shutil.copy(ROOT / "examples/autoscaler", rig.bin)
+    scaler = rig.spawn(autoscaler, "--tag", "cloud", "--cores", CORES, "--most", options.machines, "--every", 1,
                        "--start", """sh -c ': >"orders/$0 $(date +%s%N)"'""", "--stop", """sh -c 'rm -f "orders/$0 "*'""")
     try:
         await_farm("the tag to be expected", lambda _: rig.ask("tag"))
