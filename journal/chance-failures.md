@@ -184,4 +184,5 @@ The frame now has no script open. To let such a program run on for a moment and 
 So it was old, and our first guess was wrong. After eight looks, a halting pump gave up on each thread that was neither running nor asleep. That took in one which had just stopped, before the agent had heard of it.
 Its half of a write could then not be undone, and the rest followed other lines. Such a thread is now awaited, for about a second at most.
 
-The one failure that is left is unexplained. A thread that is blocked in the kernel for a moment may be given up in the same way, but to wait for all of those would wait for a stalled file server too.
+A thread that is blocked in the kernel for a moment was given up in the same way. To wait for all of those would wait for a stalled file server too, so only those that may be in a write to the terminal are awaited: [chance-8801](bugs/chance-8801.md).
+That this explains the one failure in 187 is inferred. On six busy cores the flood failed neither before that change (52 runs) nor after it (53).

@@ -4,12 +4,15 @@ import contextlib
 import os
 import pty
 import random
+import re
 import struct
 import subprocess
 import threading
+import time
 import tty
 
-from program_test import VP, ProgramTest, eventually
+from program_test import PYTHON, VP, ProgramTest, eventually
+from rig import RigTest
 
 NAMES = "a", "b", "c"
 THREADS = 3
@@ -118,3 +121,38 @@ class Output(ProgramTest):
                 self.cluster.await_all_up()
                 for thread, count in self.returned().items():
                     self.assertTrue(safe[thread] <= arrived[thread] <= count + 1, (thread, safe, arrived, count))
+
+
+# The second half of its long line is on a page that has yet to be read from the file server.
+SLOW_LINE = """
+import mmap, os, threading, time
+def chatter():
+    while True:
+        os.write(1, b"other\\n")
+        time.sleep(0.01)
+with open("line", "rb") as file:
+    pages = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+pages.madvise(mmap.MADV_RANDOM)
+rest = memoryview(pages)[2048:6144]
+os.write(1, b"ready %d\\n" % rest[0])
+threading.Thread(target=chatter, daemon=True).start()
+time.sleep(0.3)
+while rest:
+    rest = rest[os.write(1, rest):]
+"""
+
+
+class SlowPage(RigTest):
+    machines, rig_options = 1, {"nfs": True}
+
+    def test_a_write_that_the_kernel_keeps_for_a_moment_reaches_the_terminal_whole(self):
+        self.write("line", "x" * 6143 + "\n")
+        terminal = self.terminal(VP, "run", PYTHON, "-c", SLOW_LINE)
+        terminal.expect("ready.*\n")
+        began = time.monotonic()
+        self.rig.stall()
+        time.sleep(0.6)
+        self.rig.unstall()
+        if time.monotonic() - began > 0.9:
+            self.skipTest("the stall was too long: such a write is awaited only for a second")
+        self.assertEqual([len(part) for part in re.findall("x+", terminal.rest())], [4095])

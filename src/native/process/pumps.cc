@@ -16,7 +16,8 @@ constexpr std::size_t most_pumps = 1024;
 constexpr Duration shortest_pause = 50us, longest_pause = 4ms;
 constexpr Duration patience =
     100ms;  // A writer that must wait longer does so in a trapped call, which listings show.
-constexpr Duration patience_with_home = 1s;  // Each writer that gives up adds to the work of a busy one.
+constexpr Duration patience_with_home = 1s;    // Each writer that gives up adds to the work of a busy one.
+constexpr Duration patience_with_writer = 1s;  // Its bytes may be on a file server that has stalled.
 constexpr Duration turn = 2ms;  // For a writer to wake in, before its pump makes way for another.
 constexpr Duration watch_time = 2ms, watch_review = 20ms;
 constexpr Duration first_look = 5ms, rarest_look = 1s;
@@ -461,7 +462,12 @@ void Pumps::halt(Pump& pump) {
 }
 
 void Pumps::tend_halting(Pump& pump) {
-  if (!pump.interruptions.are_over())
+  // A thread that the kernel keeps for a moment in a write to the terminal may yet be cut short.
+  const auto may_be_writing = [&] {
+    return pump.is_terminal() && Clock::now() - pump.since < patience_with_writer &&
+           holders_of(pump).seek_sleeper(pump.proxy->inode()) != PumpHolders::Sleeper::none;
+  };
+  if (!pump.interruptions.are_over() || may_be_writing())
     return tend_after(pump, std::clamp(2 * pump.pause, shortest_pause, longest_pause));
   if (pump.is_terminal()) return finish_terminal(pump);
   const auto make_ordinary = [has_plug = pump.has_plug](int end) {
@@ -554,7 +560,9 @@ void Pumps::note_interruption(const Process& process) {
       halt(*held);
   }
   Pump* pump = process.pumps.is_untrapped(terminal_) ? find(terminal_) : nullptr;
-  if (pump != nullptr && Clock::now() - pump->last_passed < patience) halt(*pump);
+  if (pump == nullptr) return;
+  if (Clock::now() - pump->last_passed < patience || pump_end::look_into(pump->end) == Content::bytes)
+    halt(*pump);
 }
 
 bool Pumps::must_step(const Process& process) const {
