@@ -64,11 +64,18 @@ bool Tmpdir::has(std::string_view path) const {
   return !path_.empty() && mounts::is_at_or_below(path, path_);
 }
 
+// The kernel also gives a cached lookup up when any mount changes meanwhile, in whatever namespace. That may
+// happen several times in a row, since a namespace's mounts come and go together.
 bool Tmpdir::is_surely_there() const {
+  constexpr int most_lookups = 64;
   if (path_.empty() || is_there_) return true;
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
-  return static_cast<bool>(
-      os::Fd(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path_.c_str(), &how, sizeof how))));
+  for (int lookup = 0; lookup < most_lookups; ++lookup) {
+    const os::Fd folder(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path_.c_str(), &how, sizeof how)));
+    if (folder) return true;
+    if (errno != EAGAIN) break;
+  }
+  return false;
 }
 
 // If the name is another user's, the node that began the job finds that out, and ends the job.
