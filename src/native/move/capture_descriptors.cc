@@ -431,13 +431,14 @@ class Capture {
     if (held.inode.type == S_IFSOCK) return held.may_be_cut ? cut_socket(held) : socket_end(held);
     if (!EventFile::is_named(held.name)) return nameless_opening(held);
     if (held.is_shared)
-      throw Refusal(fmt::format("it shares {} (descriptor {}) with another process", held.name, held.fd()));
+      throw PassingRefusal(
+          fmt::format("it shares {} (descriptor {}) with another process", held.name, held.fd()));
     return EventFile::of(pid_, held.fd(), held.name, held.flags, process_.traits.hints.semaphore);
   }
 
   Source cut_socket(const Held& held) const {
     if (held.is_shared)
-      throw Refusal(
+      throw PassingRefusal(
           fmt::format("it shares its licence connection (descriptor {}) with another process", held.fd()));
     return CutConnections::describe(RealFd::borrow(pid_, held.fd()), held.flags);
   }
@@ -522,7 +523,7 @@ class Capture {
       if (is_shared_log(held)) throw Refusal(fmt::format("it both reads and appends to {}", held.name));
       if (!held.is_shared)
         throw Refusal(fmt::format("another process may be waiting for it to close {}", held.name));
-      throw Refusal(fmt::format("it shares its offset in {} with another process", held.name));
+      throw PassingRefusal(fmt::format("it shares its offset in {} with another process", held.name));
     }
     return stream_end(export_description(held), held);
   }
@@ -604,7 +605,7 @@ class Capture {
     const std::uint32_t type = RemoteStreams::type_of(stream);
     // No home keeps such an opening's O_NONBLOCK, so all its holders must be on one node.
     if (is_own_opening && type != S_IFREG && type != S_IFDIR && is_description_shared(held))
-      throw Refusal(fmt::format(
+      throw PassingRefusal(fmt::format(
           "it shares descriptor {}, a new opening of a pipe or terminal, with another process", held.fd()));
     streams_.push_back(std::move(stream));
     return DescriptorImage::StreamEnd{static_cast<std::uint32_t>(streams_.size() - 1), held.flags,
