@@ -1,18 +1,12 @@
 # One machine's mount stalls, so a wrangler kills the shot, and submits it again. It is refused until the killed frame's bytes have
 # landed, also by a node that has started since, and other jobs are not. Control: the mount does not stall.
-. lib/served_by_network.sh
-plan='--cores 1 --tag 4-5=render' machines 5
-caching='' file_server 1 2 3 4 5
-write_renderer
-sed -i 's/os.environ.* else/not os.path.exists("again") else/' server/render
+. lib/killed_shot.sh
+farm_for_shot
+let_renderer_finish_once_again_exists
 shot=(-c 'need -t render -o 1.exr ./render')
-job=$(on 1 env -C files vp run --detach --place here "${shot[@]}")
-await test -e server/begun
-slow=$(frames_node)
+begin_shot --place here "${shot[@]}"
 trigger signal STOP "view$slow"
-try kill 10 on 1 sh -c "vp kill -s KILL --job $job; vp wait $job"
-expect 137 ''
-on 1 vp drain "$slow" >/dev/null
+kill_shot
 touch server/again
 try other 20 on 2 vp run --place here true
 expect 0 ''
