@@ -19,6 +19,7 @@
 
 #include "base/errnos.h"
 #include "keeper/meter.h"
+#include "os/pointers_to.h"
 #include "spawner/become.h"
 #include "spawner/job_view.h"
 #include "spawner/proc_text.h"
@@ -31,14 +32,6 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration meter_period = 250ms;
 constexpr Duration remains_period = 50ms;
 constexpr Duration remains_grace = 2s;
-
-std::vector<char*> as_vector(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 [[noreturn]] void cannot_run(std::string_view what, int error) {
   fmt::print(stderr, "need: {}: {}\n", what, describe_errno(error));
@@ -73,8 +66,8 @@ void take_signals(const Command& command) {
   if (chdir(command.directory.c_str()) != 0) cannot_run(command.directory, errno);
   umask(command.umask);
 
-  std::vector<char*> arguments = as_vector(command.arguments);
-  const std::vector<char*> environment = as_vector(command.environment);
+  std::vector<char*> arguments = os::pointers_to(command.arguments);
+  const std::vector<char*> environment = os::pointers_to(command.environment);
   std::vector<char*> for_shell = arguments;
   for_shell.front() = const_cast<char*>(command.path.c_str());
   for_shell.insert(for_shell.begin(), const_cast<char*>(_PATH_BSHELL));

@@ -11,20 +11,13 @@
 #include <cstring>
 
 #include "native/trace/raw_call.h"
+#include "os/pointers_to.h"
 
 namespace vproc::native {
 namespace {
 
 constexpr std::string_view too_many_descriptors =
     "it has more pipes and streams than half the node's limit on open files allows";
-
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 [[noreturn]] void leave() {
   for (;;) raw_call(SYS_exit, 127);
@@ -101,8 +94,8 @@ Child::Child(Plan plan, int channel, pid_t agent)
     : plan_(std::move(plan)),
       channel_(channel),
       agent_(agent),
-      arguments_(pointers_to(setting_.arguments)),
-      environment_(pointers_to(setting_.environment)) {
+      arguments_(os::pointers_to(setting_.arguments)),
+      environment_(os::pointers_to(setting_.environment)) {
   for (const Plan::Open& open : plan_.opens) {
     wanted_.insert(wanted_.end(), open.numbers.begin(), open.numbers.end());
     if (!open.file) received_.push_back(-1);
