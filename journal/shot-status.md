@@ -88,6 +88,36 @@ A later attempt still waits, since reused receipts are not counted. The rest of 
 The machine was busy, and the changes were not timed apart. Three runs of 4fbc183f, which were to alternate with these, were cut off after 100 s with no result, and why is not known.
 A queued shot is still fetched twice, as processes and as the roll. The worst that is left is `--keep --retry`, which queues five times as slowly, with two processes for each frame.
 
+### While it is busy, and after a later attempt's kill
+
+Both missed the target of 0.5 s. On an idle farm the profile is flat: 0.1 s in `vp` and 0.1 s in the daemons, half of that on the script's node. Where frames fill the same cores, each of those waits its turn.
+In one such call the processes took 0.31 s, the roll's ten pages then 0.11 s, and all else 0.08 s. The roll is now fetched while the processes are listed. That is sound, since an entry's age is compared with when the listing *began*.
+
+| Seconds, for 20,000 frames: the median, and the range | One after the other | Side by side |
+|---|--:|--:|
+| 60 frames of 0.1 s run at once (11 calls each) | 0.44, 0.39-0.63 | 0.37, 0.31-0.45 |
+| 10 do (11) | 0.20, 0.19-0.30 | 0.17, 0.15-0.23 |
+| None does (7) | 0.19, 0.18-0.24 | 0.18, 0.16-0.21 |
+
+The calls alternated on one cluster. Its five nodes, the frames and `vp` had two cores of a crowded machine. To skip the roll when the counts agree was rejected: they lag by 0.1 s, so a new need could hide a killed one.
+
+The record now also counts the receipts that were reused. Once the reader has as many, the rest of a later attempt's roll was killed in the queue, as in a first attempt. That took the first call after such a kill from 1.07 s to 0.13 s (one run each).
+To close the roll sooner would have kept a guess at a delay.
+
+## What has failed
+
+[Evictions were counted as failures](bugs/frames-7304.md).
+
+| Option | Why not, or why |
+|---|---|
+| `vp jobs` reads the history, as `vp status` does | A listing would take 0.1 s for each large shot, and hang with the file server |
+| An evicted attempt's end is not counted | Counts are known to be whole when as many attempts have ended as have begun |
+| Take the number from the job's notices | They are a set, and hold no numbers |
+| **One more number on the record, which is a part of `failed`** | It is taken off only where counts are shown, so their proof is unchanged |
+
+`vp failures` by an ID still has a row for each failed attempt, since the manual of 0.3.0 said so, and a script may look there for a bad machine. Names are new, so by a name it has the needs that `vp status` counts as failed or held.
+For the same reason an evicted attempt keeps the state `failed` in `vp frames`, `vp usage` and the history's lines.
+
 ## Tables
 
 `vp jobs` was 424 characters wide. The manual lists each table's fields in order, so a script may count on their places, and to narrow a pipe's columns would make it read the wrong one silently. Only a terminal gets the brief form.

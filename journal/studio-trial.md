@@ -45,6 +45,7 @@ The same scripts ran again on 76a2b23f, with the same faults. No task was imposs
 | Why did a frame fail? | **Still clumsy.** Earlier attempts are listed, but three of eight rows were an eviction, a requeue and a skip. After a power cut `vp failures NAME` always gives 1. `vp jobs` has a row for each attempt |
 
 For 20,000 frames `vp status` took 0.15 s when most were done, and 0.45 to 0.63 s while some 400 began each second on the same four cores.
+[That](shot-status.md#while-it-is-busy-and-after-a-later-attempts-kill) and [the list of failures](shot-status.md#what-has-failed) were mended afterwards, and not tried again in this way.
 
 ## What the first trial proposed, and was not built
 

@@ -118,8 +118,9 @@ class Cluster:
         words = [*([job] if job is not None else []), *(["--latest"] if latest else []), *_options(state=state, machine=machine)]
         return self._recall(Frame, "frames", *words)
 
-    def failures(self, job: JobName) -> list[Frame]:
-        return self.frames(job, "failed")
+    def failures(self, job: JobName, *, latest: bool = False) -> list[Frame]:
+        """The attempts that failed, but for evictions. By a name, or with `latest`, one for each need that has failed or is held."""
+        return self._recall(Frame, "failures", job, *(["--latest"] if latest else []))
 
     def usage(self, since: Union[str, datetime.date, None] = None, by: str = "user") -> list[Usage]:
         """Core-hours by user, account or job, since a time such as "12h", or a date or datetime. It warns as `frames` does."""

@@ -36,7 +36,7 @@ void print_jobs(const std::vector<client::JobRow>& rows, const Layout& layout) {
   Table table(job_columns, layout);
   for (const auto& [job, waiting_for, activity] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
-    const Tally total = job.progress.or_blank().counts();
+    const Tally total = job.progress.or_blank().counts().but_evictions();
     const std::optional<bool> has_lost = job.has_lost_processes();
     table.add({job.id.number,
                unless_empty(job.name),
@@ -127,7 +127,9 @@ const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -
   add_layout(app, options->layout, job_columns);
   app.footer(
       "A terminal gets the main columns, and a pipe all of them.\n"
-      "QUEUED, DONE and FAILED count the job's 'need' commands, and 'vp failures' lists the failed ones.\n"
+      "QUEUED, DONE and FAILED count attempts of the job's 'need' commands, and 'vp failures' lists the "
+      "failed\n"
+      "ones. An eviction is no failure. 'vp status' counts each need once, by how it has ended.\n"
       "Unless EXACT, a node has failed, and a need that was lost with its parent may be miscounted.\n"
       "LOST says whether node failure has killed any of its processes, and is empty if nobody can tell.\n"
       "CPU_SECONDS and MEMORY are those of its real programs.\n"

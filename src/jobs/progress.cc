@@ -5,12 +5,22 @@
 
 namespace vproc {
 
+Tally Tally::but_evictions() const {
+  Tally rest = *this;
+  rest.begun -= std::min(begun, evicted);
+  rest.failed -= std::min(failed, evicted);
+  rest.evicted = 0;
+  return rest;
+}
+
 void Tally::add(const Tally& more) {
   begun += more.begun;
   done += more.done;
   failed += more.failed;
   cpu_us += more.cpu_us;
   enrolled += more.enrolled;
+  reused += more.reused;
+  evicted += more.evicted;
 }
 
 void Tally::raise_to(const Tally& other) {
@@ -19,6 +29,8 @@ void Tally::raise_to(const Tally& other) {
   failed = std::max(failed, other.failed);
   cpu_us = std::max(cpu_us, other.cpu_us);
   enrolled = std::max(enrolled, other.enrolled);
+  reused = std::max(reused, other.reused);
+  evicted = std::max(evicted, other.evicted);
 }
 
 bool Correction::is_better_than(const Correction& other) const {
@@ -40,8 +52,8 @@ Tally Progress::counts() const {
   }
   for (const auto count : {&Tally::begun, &Tally::done, &Tally::failed})
     sum.*count -= std::min(sum.*count, replaced.*count);
-  sum.cpu_us = total.cpu_us;
-  sum.enrolled = total.enrolled;
+  for (const auto uncorrected : {&Tally::cpu_us, &Tally::enrolled, &Tally::reused, &Tally::evicted})
+    sum.*uncorrected = total.*uncorrected;
   // `total` has a need that was lost between two nodes as failed, and a correction may have it as well.
   const std::uint64_t most_ends = std::max(sum.begun, total.done + total.failed);
   sum.failed = std::min(sum.failed, most_ends - std::min(most_ends, sum.done));

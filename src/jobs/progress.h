@@ -13,8 +13,11 @@ namespace vproc {
 struct Tally {
   std::uint64_t begun = 0, done = 0, failed = 0;
   std::uint64_t cpu_us = 0;
-  std::uint64_t enrolled = 0;  // Needs. It only shows whether the history has them all.
+  // Needs, and those of them that gave 0 by a receipt. They only show whether the history has them all.
+  std::uint64_t enrolled = 0, reused = 0;
+  std::uint64_t evicted = 0;  // The part of `failed` that only made way for another attempt, or for a skip.
 
+  Tally but_evictions() const;  // As users are shown it.
   void add(const Tally& more);
   void raise_to(const Tally& other);
   bool operator==(const Tally&) const = default;
@@ -48,7 +51,7 @@ struct Progress {
   // are to come.
   enum class Stage : std::uint8_t { unopened, open, closed };
 
-  Tally total;                            // As the nodes reported it. Users are shown `counts`.
+  Tally total;                            // As the nodes reported it. `counts` corrects that.
   std::map<Incarnation, Tally> departed;  // The shares in `total` of nodes that have died or been stopped.
   FailedNeeds failures;
   // A node has failed whose last reports may be missing, or whose last statuses may have reached no parent.

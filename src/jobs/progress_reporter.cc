@@ -1,6 +1,7 @@
 #include "jobs/progress_reporter.h"
 
 #include "base/callbacks.h"
+#include "vproc/requeued.h"
 
 namespace vproc::progress {
 namespace {
@@ -12,6 +13,13 @@ constexpr Duration idle_period = 1s, blocked_period = 5s;
 // A program that ends with this much untold is told of at once, for whoever looks as soon as the job has
 // ended.
 constexpr std::uint64_t notable_cpu_us = 50'000;
+
+// A need that nothing would run again has failed, though it was evicted.
+bool has_made_way(const Vproc& process, Status status) {
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  if (status != Status::evicted() || tenancy == nullptr) return status == status_of_requeued();
+  return tenancy->is_spared || (!tenancy->leases.empty() && tenancy->leases.front().is_attempt);
+}
 
 }  // namespace
 
@@ -31,7 +39,8 @@ Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, r
   });
   add_listener(hooks.enrolled, [this](const Vproc& process, const Attempt& entry) {
     announce_needs(process.job().id);
-    if (entry.kind == Attempt::Kind::enrolled) ++change(process.job().id, room_delay).share.tally.enrolled;
+    Tally& tally = change(process.job().id, room_delay).share.tally;
+    ++(entry.kind == Attempt::Kind::enrolled ? tally.enrolled : tally.reused);
   });
   add_listener(hooks.unmet, [this](const Vproc& process, const Attempt& attempt) {
     announce_needs(process.job().id);
@@ -101,6 +110,7 @@ void Reporter::note_end(const Vproc& process, Status status) {
     return;
   }
   ++entry.share.tally.failed;
+  if (has_made_way(process, status)) ++entry.share.tally.evicted;
 }
 
 void Reporter::note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory) {

@@ -75,6 +75,11 @@ class Status(ShotTest):
         self.assertEqual(self.counts(job), {"done": 4, "failed": 36})
         self.assertEqual(set(self.status(job)["unfinished"]) | self.pictures("b"), {f"b.{n}" for n in range(1, 41)})
         self.assertEqual(len(self.cluster.ask("frames", job)), 10)
+        self.cluster.must("resume", job)
+        self.await_counts(job, done=4, running=6, queued=30)
+        self.cluster.must("kill", "--job", job)
+        self.cluster.vp("wait", job)
+        self.assertEqual(self.counts(job), {"done": 4, "failed": 36})
 
     def test_earlier_needs_count_until_the_latest_attempt_has_ended(self):
         script = f"[ $VP_ATTEMPT = 1 ] || {{ need true one; {until_there_is('c.go')}; exit; }}; need true one; need true two; need false"

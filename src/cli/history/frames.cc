@@ -1,4 +1,5 @@
 // vp frames and vp failures
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include <functional>
@@ -9,6 +10,7 @@
 #include "cli/history/shot.h"
 #include "cli/table.h"
 #include "client/node_requests.h"
+#include "client/process_requests.h"
 
 namespace vproc::cli {
 namespace {
@@ -21,6 +23,7 @@ struct Options {
   Layout layout;
   bool latest = false;
   bool is_named = false;  // So all its attempts are meant.
+  bool only_failures = false;
 };
 
 Cell number(std::optional<std::uint64_t> count) {
@@ -82,10 +85,15 @@ void print(const std::vector<Row>& rows, const Options& options, FrameOf frame_o
   table.print();
 }
 
+bool has_failed_or_is_held(const ShotNeed& need) {
+  return need.state == ShotNeed::State::failed || need.state == ShotNeed::State::held;
+}
+
 int list_latest(const Options& options) {
   auto shot = client::Client::connect().and_then(
       [&](const auto& cluster) { return read_shot_in_detail(*cluster, job_led_by(*options.job)); });
   if (!shot) return report(shot.error(), std::to_string(options.job->number));
+  if (options.only_failures) std::erase_if(shot->needs, std::not_fn(has_failed_or_is_held));
   for (ShotNeed& need : shot->needs) {
     if (need.repeat != 1) need.last.name = need.name();
     need.last.state = need.state_name();
@@ -129,6 +137,36 @@ client::Answer<std::vector<JobId>> attempts_meant(client::Client& cluster, const
   });
 }
 
+// Also by `vp requeue` or `vp skip`.
+bool was_evicted(const Frame& frame) {
+  static const std::string reason = Status::evicted().reason();
+  return frame.reason == reason;
+}
+
+// An eviction is a failure only if its need has ended with it. To tell, the attempts are read again after the
+// processes, since a need that had gone by then can make no more.
+client::Answer<JobsFrames> frames_but_evictions(client::Client& cluster, JobId job) {
+  auto found = frames_of(cluster, job, /*with_queued=*/false);
+  if (!found || std::ranges::none_of(found->frames, was_evicted)) return found;
+  NeedsOfAttempt needs(found->frames.size());
+  const auto listed =
+      cluster.call(client::ListProcesses{Scope::of(job)}, [&](const std::vector<ProcessRow>& rows) {
+        for (const ProcessRow& row : rows) needs.add_process({job}, row);
+      });
+  if (!listed) return tl::unexpected(listed.error());
+  found = frames_of(cluster, job, /*with_queued=*/false);
+  if (!found) return found;
+  for (Frame frame : found->frames) needs.add(std::move(frame));
+  absl::flat_hash_set<Frame::Key> final_failures;
+  for (const ShotNeed& need : needs.take(/*has_job_ended=*/false)) {
+    if (has_failed_or_is_held(need)) final_failures.insert(need.last.key());
+  }
+  std::erase_if(found->frames, [&](const Frame& frame) {
+    return was_evicted(frame) && !final_failures.contains(frame.key());
+  });
+  return found;
+}
+
 int list_frames(const Options& options) {
   if (!options.job) return list_running(options);
   if (options.latest) return list_latest(options);
@@ -140,7 +178,8 @@ int list_frames(const Options& options) {
   std::vector<std::string> warnings;
   bool is_short = false;
   for (const JobId job : *jobs) {
-    auto found = frames_of(**cluster, job, with_queued);
+    auto found =
+        options.only_failures ? frames_but_evictions(**cluster, job) : frames_of(**cluster, job, with_queued);
     if (!found) return report(found.error(), std::to_string(job.number));
     if (all.empty()) all.swap(found->frames);
     std::ranges::move(found->frames, std::back_inserter(all));
@@ -154,6 +193,13 @@ int list_frames(const Options& options) {
   print(all, options);
   for (const std::string& warning : warnings) warn(warning);
   return is_short ? final_no : success;
+}
+
+int list_failures(Options options) {
+  options.only_failures = true;
+  if (options.latest || options.is_named) return list_latest(options);
+  options.state = "failed";
+  return list_frames(options);
 }
 
 std::shared_ptr<Options> add_options(CLI::App& app) {
@@ -185,9 +231,11 @@ const Command frames("frames", "List every attempt of a job's 'need' commands", 
 const Command failures("failures", "List a job's failed 'need' commands", [](CLI::App& app) -> Action {
   const auto options = add_options(app);
   app.get_option("JOB")->required();
-  options->state = "failed";
-  app.footer("It is 'vp frames --state failed'. Each attempt of 'need --retry' counts by itself.");
-  return [options] { return list_frames(*options); };
+  app.footer(
+      "By a name, or with --latest, it has one row for each need that 'vp status' counts as failed or held.\n"
+      "By an ID it has one for each attempt that failed, though a retry may have succeeded. An attempt that\n"
+      "was evicted, requeued or skipped has not failed, unless its need could not be run again.");
+  return [options] { return list_failures(*options); };
 });
 
 }  // namespace

@@ -20,21 +20,23 @@ struct AttemptsNeeds {
 };
 
 // An entry passes from the roll to the scribe's other pages, and from those to the files. So they are read in
-// that order, and the processes first.
+// that order. The processes are listed beside the roll, since each takes a busy node a while.
 Answer<NeedsOfAttempt> list_waiting(client::Client& cluster, const JobRecord& job) {
   NeedsOfAttempt needs(std::min<std::uint64_t>(job.progress.or_blank().counts().enrolled, most_frames));
   const history::JobFacts facts = history::JobFacts::of(job);
   const auto began = std::chrono::steady_clock::now();
-  if (!job.ended) {
-    const auto listed =
-        cluster.call(client::ListProcesses{Scope::of(job.id)}, [&](const std::vector<ProcessRow>& rows) {
-          for (const ProcessRow& row : rows) needs.add_process(facts, row);
-        });
-    if (!listed) return tl::unexpected(listed.error());
-  }
+  std::optional<Answer<client::ListProcesses::Reply>> listed;
+  const auto take = [&](const std::vector<ProcessRow>& rows) {
+    for (const ProcessRow& row : rows) needs.add_process(facts, row);
+  };
+  if (!job.ended)
+    cluster.start(client::ListProcesses{Scope::of(job.id)}, take,
+                  [&](auto reply) { listed = std::move(reply); });
   Answer<Recent> roll = Recent::ask_scribe(cluster, {.job = job.id.number, .is_of_roll = true});
-  if (!roll) return tl::unexpected(roll.error());
   const Duration since_listing = std::chrono::steady_clock::now() - began;
+  while (!job.ended && !listed) cluster.wait();
+  if (listed && !*listed) return tl::unexpected(listed->error());
+  if (!roll) return tl::unexpected(roll.error());
   for (auto& [key, page] : roll->pages) {
     if (page.job.id != job.id) continue;
     for (Attempt& entry : page.attempts) {
@@ -52,13 +54,18 @@ AttemptsNeeds read_files(const JobRecord& job, NeedsOfAttempt needs, const Recen
   annals::Volume volume = recent.volume_of(job.id.number, &job);
   const auto add = std::bind_front(&NeedsOfAttempt::add, &needs);
   std::vector<Gap> gaps = recent.read(volume, &job, add);
-  std::ranges::move(recent.read_needs(volume, add), std::back_inserter(gaps));
+  std::uint64_t reused = 0;
+  const auto add_need = [&](annals::Frame&& entry) {
+    if (entry.state == "reused") ++reused;
+    needs.add(std::move(entry));
+  };
+  std::ranges::move(recent.read_needs(volume, add_need), std::back_inserter(gaps));
   gaps.insert(gaps.end(), recent.troubles.begin(), recent.troubles.end());
   const Tally counts = job.progress.or_blank().counts();
   const Gap::Kind late =
       may_be_on_the_way(job) && !job.has_notice(witnesses_lost) ? Gap::Kind::pending : Gap::Kind::sure;
-  // Attempts are counted, but receipts are not. A first attempt of the job has none.
-  const bool is_rest_unbegun = job.attempt < 2 && job.has_exact_counts() && gaps.empty();
+  // Once we have every attempt and every receipt that the record counts, the rest were killed in the queue.
+  const bool is_rest_unbegun = job.has_exact_counts() && gaps.empty() && reused >= counts.reused;
   if (needs.size() < counts.enrolled) {
     gaps.push_back({fmt::format("at least {} of its {} needs are missing from the history",
                                 counts.enrolled - needs.size(), counts.enrolled),

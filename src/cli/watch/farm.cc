@@ -23,7 +23,7 @@ Farm::Job describe(const client::JobRow& row, observe::Census& census) {
                 .age = std::chrono::duration_cast<std::chrono::seconds>((record.ended ? *record.ended : now) -
                                                                         record.started),
                 .share = census.jobs[record.id.number],
-                .total = record.progress.or_blank().counts(),
+                .total = record.progress.or_blank().counts().but_evictions(),
                 .has_exact_counts = record.has_exact_counts(),
                 .activity = row.activity.value_or(Activity()),
                 .account = std::string(room::account_name(record.account)),

@@ -42,8 +42,8 @@ constexpr auto fields<JobScratch> = std::tuple{
 };
 template <>
 constexpr auto fields<Tally> = std::tuple{
-    Field{1, &Tally::begun},  Field{2, &Tally::done},     Field{3, &Tally::failed},
-    Field{4, &Tally::cpu_us}, Field{5, &Tally::enrolled},
+    Field{1, &Tally::begun},    Field{2, &Tally::done},   Field{3, &Tally::failed},  Field{4, &Tally::cpu_us},
+    Field{5, &Tally::enrolled}, Field{6, &Tally::reused}, Field{7, &Tally::evicted},
 };
 template <>
 constexpr auto fields<Correction> =
