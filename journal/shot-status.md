@@ -101,7 +101,10 @@ In one such call the processes took 0.31 s, the roll's ten pages then 0.11 s, an
 
 The calls alternated on one cluster. Its five nodes, the frames and `vp` had two cores of a crowded machine. To skip the roll when the counts agree was rejected: they lag by 0.1 s, so a new need could hide a killed one.
 
-The record now also counts the receipts that were reused. Once the reader has as many, the rest of a later attempt's roll was killed in the queue, as in a first attempt. That took the first call after such a kill from 1.07 s to 0.13 s (one run each).
+**It can still miss the target.** In a later run of the first row, with the machine's load at 166, eight calls took 0.34 to 0.63 s. In a second attempt, which also reads the first one's 20,000 lines, five took 0.61 to 0.76 s, and three 0.30 to 0.33 s once no frame ran.
+A third of `vp`'s time is then the JSON parser's. A parser for only our own lines might save 0.1 s, and was not built.
+
+The record now also counts the receipts that were reused. Once the reader has as many, the rest of a later attempt's roll was killed in the queue, as in a first attempt. That took the first call after such a kill from 1.07 s (one run) to 0.12 and 0.13 s.
 To close the roll sooner would have kept a guess at a delay.
 
 ## What has failed
