@@ -186,3 +186,8 @@ Its half of a write could then not be undone, and the rest followed other lines.
 
 A thread that is blocked in the kernel for a moment was given up in the same way. To wait for all of those would wait for a stalled file server too, so only those that may be in a write to the terminal are awaited: [chance-8801](bugs/chance-8801.md).
 That this explains the one failure in 187 is inferred. On six busy cores the flood failed neither before that change (52 runs) nor after it (53).
+
+## Connections that the farm's start had left
+
+`e2e_gateways` allows a shot on 20 nodes to call 10 of them, and once counted 11. It counted every connection, and a machine's gateway changes as its nodes join and as coordinators are chosen. An idle connection stays for ten minutes.
+On busy cores it counted 4 to 12 nodes in 24 runs, and over 10 in two, whose shots had called none. It now counts the connections whose bytes grew during the shot: 1 to 5 nodes in 35 runs, with the same limit.

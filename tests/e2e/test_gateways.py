@@ -10,10 +10,11 @@ from rig import RigTest, address
 class Gateways(RigTest):
     machines, rig_options = 4, {"nodes_each": 5}
 
-    def connected_nodes(self, machine):
-        """The nodes of this machine that other machines have called."""
-        lines = self.rig.on(machine).sh("ss -Htn state established '( sport >= :7402 and sport < :7407 )'").stdout
-        return set(re.findall(rf"{address(machine)}:(\d+)", lines))
+    def calls_to(self, machine):
+        """Of each connection that another machine has made to this one: our node's port, the caller, and the bytes each way."""
+        lines = self.rig.on(machine).sh("ss -HtniO state established '( sport >= :7402 and sport < :7407 )'").stdout
+        calls = re.findall(rf"(?m)^\d+ +\d+ +{address(machine)}:(\d+) +(\S+)(.*)", lines)
+        return {(port, caller, *re.findall(r"bytes_(?:sent|received):\d+", rest)) for port, caller, rest in calls}
 
     def stop_a_shot_after(self, fault):
         shot = self.job(sleepers(60), node=4)
@@ -24,13 +25,16 @@ class Gateways(RigTest):
         self.assertEqual({row["state"] for row in self.rig.ask("nodes")}, {"up"})
 
     def test_a_shot_on_every_node_calls_few_of_them(self):
-        # How many of the first machine's nodes are called while the farm starts depends on the order of the joins.
-        before = [self.connected_nodes(machine) for machine in self.rig.machines]
+        def nodes(calls):
+            return {port for port, *_ in calls}
+        # Gateways change while the farm starts, by the order of the joins. So only connections that the shot has used count.
+        before = [self.calls_to(machine) for machine in self.rig.machines]
         self.stop_a_shot_after(lambda: None)
-        after = [self.connected_nodes(machine) for machine in self.rig.machines]
+        after = [self.calls_to(machine) for machine in self.rig.machines]
         for old, new in zip(before, after):  # A second gateway is called whenever a busy host makes the first slow.
-            self.assertLessEqual(len(new - old), 2)
-        self.assertLessEqual(sum(map(len, after)), self.rig.size // 2)
+            self.assertLessEqual(len(nodes(new) - nodes(old)), 2)
+        used = [len(nodes(new - old)) for old, new in zip(before, after)]
+        self.assertTrue(0 < sum(used) <= self.rig.size // 2, used)
 
     def test_ctrl_c_goes_round_a_break_between_two_machines(self):
         self.stop_a_shot_after(lambda: self.rig.drop(f"ip saddr {address(1)} ip daddr {address(4)} ip protocol tcp"))
