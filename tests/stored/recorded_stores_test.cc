@@ -27,16 +27,16 @@ class RecordedStore : public testing::TestWithParam<const char*> {
       const JobRecord job = ledger::decode_stored_record(values[key]).value_or(JobRecord{});
       ASSERT_EQ(ledger::key_of(job.id), key);
       EXPECT_EQ(ledger::decode_stored_record(ledger::encode_stored_record(job)), job);
-      jobs[job.name] = job;
+      if (!job.successor) jobs[job.name] = job;
     }
   }
 
   std::map<std::string, std::string> values;
-  std::map<std::string, JobRecord> jobs;  // By name.
+  std::map<std::string, JobRecord> jobs;  // The latest attempts, by name.
 };
 
 TEST_P(RecordedStore, HasItsJobs) {
-  ASSERT_EQ(jobs.size(), 6U);
+  ASSERT_EQ(jobs.size(), 6U + jobs.count("queued") + jobs.count("shot"));
   EXPECT_EQ(jobs["failed"].command, "exit 7");
   EXPECT_EQ(jobs["failed"].status, Status::exited(7));
   EXPECT_GE(jobs["failed"].ended, jobs["failed"].started);
@@ -114,9 +114,33 @@ TEST_P(RecordedStore, HasItsMembersAndSettings) {
   EXPECT_EQ(encode(again), encode(std::optional(charter)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Of, RecordedStore, testing::Values("f0d7619", "2262ee74", "949b455b"));
+class RecordedStoreWithShots : public RecordedStore {};  // From release 0.4.0 on.
+
+TEST_P(RecordedStoreWithShots, HasAQueuedJobWithItsScriptAndInput) {
+  const JobRecord& job = jobs["queued"];
+  EXPECT_TRUE(job.has_not_begun() && job.allows_loss && job.may_overlap);
+  EXPECT_EQ(job.after.or_blank(), (std::vector<Prerequisite>{{jobs["unfinished"].id, false}}));
+  const client::StartJob request = plan_next_attempt(job).value_or(JobPlan{}).request;
+  EXPECT_TRUE(request.allows_loss && request.may_overlap);
+  EXPECT_EQ(request.launch.script, "#!/bin/sh\nread -r scene; echo \"$scene\"\n");
+  EXPECT_EQ(request.launch.input, "sh020\n");
+}
+
+TEST_P(RecordedStoreWithShots, HasAResumedShotWithItsRedo) {
+  const JobRecord& job = jobs["shot"];
+  EXPECT_EQ(std::tuple(job.status, job.attempt), std::tuple(Status::exited(0), 2U));
+  const JobPlan plan = decode_stored_plan(job.plan).value_or(JobPlan{});
+  EXPECT_EQ(plan.redos, (std::vector<Redo>{{"beauty.", 2, 2}}));
+  EXPECT_EQ(plan.receipts, job.receipts.or_blank().path);
+  EXPECT_TRUE(plan.receipts.starts_with("/var/tmp/.vp-receipts-"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, RecordedStore,
+                         testing::Values("f0d7619", "2262ee74", "949b455b", "9c80b441", "0.4.0"));
 INSTANTIATE_TEST_SUITE_P(Of, RecordedStoreWithFailures, testing::Values("f0d7619", "2262ee74"));
-INSTANTIATE_TEST_SUITE_P(Of, RecordedStoreWithOrphans, testing::Values("2262ee74", "949b455b"));
+INSTANTIATE_TEST_SUITE_P(Of, RecordedStoreWithOrphans,
+                         testing::Values("2262ee74", "949b455b", "9c80b441", "0.4.0"));
+INSTANTIATE_TEST_SUITE_P(Of, RecordedStoreWithShots, testing::Values("0.4.0"));
 
 }  // namespace
 }  // namespace vproc
