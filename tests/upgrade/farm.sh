@@ -32,7 +32,7 @@ has_frames() { on 1 vp frames --json "$1" | jq -e "length >= $2" >/dev/null; }
 
 own_path=$PATH
 PATH=/mnt/released:$PATH
-ignored='' machines 3
+ignored='' plan='--cores 4' machines 3 # The wide shot holds seven cores.
 caching='' file_server 1 2 3
 on 1 vp count licence 7 >/dev/null
 on 1 vp share show 3 >/dev/null
