@@ -1,6 +1,6 @@
 # files-7302: a picture that its file server maps too loses a part
 
-A worker serves a mount that the farm ignores. A frame there and one on a client map one picture for writing. One part is lost, and the job gives 0.
+A worker serves a mount that the farm ignores. A frame there and one on a client map one picture for writing. One part is lost, and the job gave 0.
 
 **Found by** testing a limit that had been stated by reading. It is what [chance-7101](chance-7101.md) left.
 
@@ -14,4 +14,6 @@ To refuse every such mapping on an ignored mount would have been simpler, and wo
 **Cost.** Such a mapping outside the local places waits for one round trip, and counts among the 12,288 names that a job may have listed on a node. A chance match of inodes can fail a job only if that file changes meanwhile.
 A match is not verified, so it can be a second old.
 
-**Test.** `picture-that-its-server-maps-too-is-whole-or-fails-aloud`, in both orders.
+**Open.** It is loud, and not mended: the picture still loses a part, as in [files-230](files-230.md). `picture-that-its-server-maps-too-gets-both-parts` is expected to fail.
+
+**Test** that it is loud. `picture-that-its-server-maps-too-is-whole-or-fails-aloud`, in both orders.

@@ -24,5 +24,7 @@ A probe is also unsound as a default. It proves something only if two changes an
 
 **What is left.** A wrong word gives stale names, as a wrong `exact` does.
 
-**Tests.** `script-finds-a-frame-on-a-server-that-counts-no-changes`, whose server's tick is a second, where a real one's is 1 to 10 ms. It used to declare the mount `refreshable`, which is such a wrong word.
+**Open.** The promise was for NFS's default options, and a job on such a server does not yet run with them. `script-runs-on-a-server-that-counts-no-changes` is expected to fail.
+
+**Tests** that it is loud. `script-finds-a-frame-on-a-server-that-counts-no-changes`, whose server's tick is a second, where a real one's is 1 to 10 ms. It used to declare the mount `refreshable`, which is such a wrong word.
 `word-for-a-server-that-counts-changes-holds-for-it-alone`, and `Verdict.Nfs4MustCacheNoNamesUnlessItsServerIsSaidToCountChanges`. Only the last holds the rule for the kernel's own client: the cases' mount is FUSE, which was refused before for another reason.
