@@ -58,7 +58,7 @@ None of these was measured.
 | To export `OMP_NUM_THREADS`, and `need -c 8+` for "at least 8" | `VP_CORES`. The count must be passed to the renderer |
 | `need --stall S`, and a listing of frames whose logs are quiet | `--timeout`, and `vp frames`, which lists the oldest first |
 | `vp run --notify COMMAND`, and `need --after` for single frames | A job with `--after-any`, or a Makefile |
-| To delete `vp failures`, and not to count evictions as failed | Nothing. `vp status` does not count them |
+| To delete `vp failures` | It stays, and [no longer counts evictions](shot-status.md#what-has-failed) |
 | A read-only `vp web` for the whole studio | Nothing |
 | A certificate for each machine, which can be revoked alone | Nothing. A desk or a rented machine holds the farm's key, and the manual says so |
 
