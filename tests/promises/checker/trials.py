@@ -2,6 +2,7 @@
 import contextlib
 import itertools
 import os
+import random
 import re
 import shutil
 import signal
@@ -10,9 +11,10 @@ import threading
 import time
 
 from .clients import WAYS_TO_LOSE, ask_for_tag, canaries, finish_pictures, new_shot, output_of, submit
-from .farm import ARTIST, CUT_PORT, ETCD, ETCD_PORT, KEPT_PORT, LICENCE_SERVER, STRANGER
+from .farm import ARTIST, CUT_PORT, ETCD, ETCD_PORT, KEPT_PORT, LICENCE_SERVER, OWNER, STRANGER
 from .nemesis import Nemesis
-from .record import now
+from .record import Call, now
+from .studio import Shot
 from .tap import Tap
 from .world import Job
 
@@ -90,6 +92,9 @@ class Trials(Nemesis):
 
     def plot_forgotten(self, draw):
         return [(0, self.forget_a_node, {})]
+
+    def plot_rented(self, draw):
+        return [(0, self.rent_machines, {})] * (self.farm.rig == "machines")
 
     def add_canaries(self, draw):
         """A signal can be timed only if the node of its job's client is known."""
@@ -392,6 +397,62 @@ class Trials(Nemesis):
         if is_gone:
             ask_for_tag(world, draw, "former", node, "untagged")
         world.insist(draw, "tag", node, "-former")
+
+    def rent_machines(self, draw):
+        """A shot waits for machines that have yet to join. The first is cut off with half a picture, a second takes over, and both are given back."""
+        world, farm, pids = self.world, self.farm, {}
+        (first, machine), (second, _) = farm.joiners.items()
+        shot = Shot(world, random.Random(draw.random()), f"cloud{next(Call.numbers)}")
+        bursts = [picture for picture in shot.pictures if picture.startswith("burst")]
+
+        def wait_for(condition):
+            end = now() + PATIENCE_SECONDS
+            while not condition() and now() < end:
+                time.sleep(0.2)
+
+        def states():
+            return {row["node"]: row["state"] for row in world.ask(draw, "nodes", "--json").rows or ()}
+
+        def join(node):
+            pids[node] = farm.rent(farm.joiners[node], shot.tag)
+            wait_for(lambda: node in states())
+            call = world.insist(draw, "nodes", "--json", step="joined")
+            call.note("numbers", found={row["machine"]: row["node"] for row in call.rows or () if row["node"] not in farm.nodes},
+                      due={f"render{farm.joiners[node]}": node for node in pids})
+
+        world.insist(draw, "tag", "--expect", shot.tag)
+        world.lingering.append(world.thread(shot.run))
+        wait_for(lambda: shot.log_of("beauty1"))
+        join(first)
+        wait_for(lambda: any(map(shot.log_of, bursts)))
+        time.sleep(1)
+        with self.fault("cut", out=[first], doomed=[first], hindered=[machine]) as number:
+            with self.dropping(number, f"iifname port{machine}", f"oifname port{machine}"):
+                time.sleep(SETTLING_SECONDS - 4)
+                join(second)
+                wait_for(lambda: all(map(shot.is_drawn, bursts)))
+        wait_for(lambda: states().get(first) == "up")
+        with self.fault("drain", drained=[second]):
+            owners = {"user": OWNER, "place": (farm.joiners[second], None)}
+            world.ask(draw, "drain", "--timeout", 1, "--reason", "bad fan", second)
+            world.ask(draw, "undrain", second, step="undo an operator's drain", **owners)
+            world.insist(draw, "undrain", second)
+            world.ask(draw, "drain", "--timeout", 1, farm.nodes[-1], step="drain another's node", **owners)
+            world.ask(draw, "drain", "--timeout", 1, second, **owners)
+            world.ask(draw, "undrain", second, step="undo an own drain", **owners)
+        with contextlib.ExitStack() as faults:
+            for node, pid in pids.items():
+                faults.enter_context(self.fault("sigterm", out=[node], doomed=[node], drained=[node], pid=pid))
+                farm.send([pid], signal.SIGTERM)
+            wait_for(lambda: not any(os.path.exists(f"/proc/{pid}") for pid in pids.values()))
+            left = [node for node, pid in pids.items() if not os.path.exists(f"/proc/{pid}")]
+            farm.send([pid for node, pid in pids.items() if node not in left], signal.SIGKILL)
+            wait_for(lambda: states().keys().isdisjoint(left))
+            for node in left:
+                world.ask(draw, "nodes", "--json", step="left", node=node)
+            for node in pids:
+                wait_for(lambda: node not in states() or world.ask(draw, "forget", node).status == 0)
+        shot.is_renting = False
 
     def reclaim_a_node(self, draw):
         """A coordinator's node comes back as a transient one, starts shots, and loses power under them."""

@@ -1,4 +1,4 @@
-"""Machines that are tagged and forgotten while the farm runs."""
+"""Machines that are tagged, rented and forgotten while the farm runs."""
 from . import judge
 
 
@@ -29,3 +29,22 @@ def only_the_dead_are_forgotten(story, findings):
     for call in steps_of(story, "forgotten"):
         listed = [row[0] for row in call.rows or ()]
         findings.expect(196, call.facts["node"] not in listed, f"{call} lists node {call.facts['node']}, which had been forgotten")
+
+
+@judge(197, between_machines=True)
+def joiners_get_free_numbers_and_are_forgotten(story, findings):
+    """The lowest free number comes first. A joiner that was cut off keeps its own."""
+    for note in (note for call in steps_of(story, "joined") for note in call.noted("numbers")):
+        findings.expect(197, note["found"] == note["due"], f"the joiners have the numbers {note['found']}, and not {note['due']}")
+    for call in steps_of(story, "left"):
+        if call.rows and not any(fault.kind == "starvation" for fault in story.faults_in(call.start - 30, call.end)):
+            findings.expect(197, call.facts["node"] not in [row[0] for row in call.rows],
+                            f"{call} lists node {call.facts['node']}, which left in good order")
+
+
+@judge(198, between_machines=True)
+def owners_undo_only_their_own_drains(story, findings):
+    for step, status in ("undo an operator's drain", 1), ("undo an own drain", 0), ("drain another's node", 1):
+        for call in steps_of(story, step):
+            if call.status in (0, 1) and not any(fault.kind == "starvation" for fault in story.faults_in(call.start - 10, call.end)):
+                findings.expect(198, call.status == status, f"{call} was to {step}, and gave {call.status}. {call.complaints}")
