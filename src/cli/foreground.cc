@@ -32,11 +32,6 @@ constexpr Duration time_to_die = 80ms;  // With the answer's own patience, it le
 constexpr Duration shell_linger = 300ms;
 constexpr Duration reader_patience = 2s;  // For the last output of a job that was interrupted.
 
-// A node of an earlier release does not know the question.
-bool is_refusal(const Answer<client::Done>& may_start) {
-  return !may_start && may_start.error().error != Error::invalid;
-}
-
 // The last link may lead to a file that is yet to be made.
 std::string without_links(const std::string& path) {
   constexpr int most_links = 40;
@@ -277,7 +272,7 @@ int Foreground::attach(JobId job) {
 void Foreground::send_start() {
   cluster_.start(client::MayStart{}, [this](const Answer<client::Done>& answer) {
     if (status_) return;
-    if (!is_refusal(answer)) return send(*start_, client::IfLost::fail);
+    if (answer) return send(*start_, client::IfLost::fail);
     if (answer.error().error == Error::unavailable) return on_failure(answer.error());
     status_ = report(answer.error(), "cannot start the job");
   });
@@ -643,7 +638,7 @@ int start_detached(client::StartJob request) {
   NodeId asked{};
   const auto send = [&] {
     const Answer<client::Done> may_start = ask_to_start_detached(cluster, request);
-    may_have_begun = !is_refusal(may_start);
+    may_have_begun = may_start.has_value();
     if (!may_have_begun) {
       answer = tl::unexpected(may_start.error());
       return;
