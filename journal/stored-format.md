@@ -34,3 +34,18 @@ To take the seat at once would be wrong: after one machine was upgraded by mista
 The two cannot hear each other, so the evidence has to come from the store. A daemon at a coordinator's address knows that this coordinator has stopped. Any other then proves its mandate by a write every second, and soon commits a verdict.
 So it watches the view and the proofs for a mandate and an eighth, 6.75 s by default, counting only time in which the store answers.
 If every coordinator of a running farm is upgraded or down for that long, the rest have lost their leases, and their work is then put down to node failure.
+
+## What holds each release's data
+
+| Release | Records | History | Receipts |
+|---|---|---|---|
+| f0d7619, 2262ee74 | A recorded store | It had none | It had none |
+| 949b455b | A recorded store | Recorded | Their rule is the next one's, by reading |
+| 9c80b441 | A recorded store | Recorded | A case makes one by their rule, and passed on that build too. `make test-upgrade` uses real ones |
+| 0.4.0 | A recorded store, with a queued job, a resumed shot and tags | Recorded | The same rule |
+
+A receipt's name has its files' inodes and times, so none can be recorded. Our first plan was to record at least the digest of its command. That has `VP_FARM` in it, which differs for each cluster.
+
+The store of 0.4.0 was recorded before that release's last fixes. No sample holds its skips, checkpoints, models' logs or declared folders.
+
+Old programs need not run. `vp` no longer allows for a node that lacks the request `may run`. A node still serves `ping` and `interrupt` to a client of an earlier protocol, which is about ten lines, and has no test.
