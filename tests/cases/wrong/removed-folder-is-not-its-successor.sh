@@ -7,7 +7,8 @@ mkdir ../build && touch ../build/new
 [ -e new ] || echo gone *
 touch made 2>/dev/null || echo refused
 ls -A /mnt/build
-ls -A /mnt | grep -c vproc
+names=$(ls -A /mnt) # Not beside grep: a program's start in a removed folder makes a stand-in for a moment.
+echo "$names" | grep -c vproc
 exit 0
 END
 trigger cluster 2
