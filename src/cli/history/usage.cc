@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <charconv>
+#include <cmath>
 #include <ctime>
 #include <future>
 
@@ -63,7 +64,8 @@ std::optional<WallTime> parse_time(const std::string& text) {
 
 struct Sum {
   std::int64_t attempts = 0, failed = 0;
-  double held = 0, used = 0;  // Core-seconds.
+  // Whole microseconds of a core. Fractions would add up differently in another order of the same frames.
+  double held = 0, used = 0;
 
   void add(const Sum& more) {
     attempts += more.attempts;
@@ -72,6 +74,8 @@ struct Sum {
     used += more.used;
   }
 };
+
+double microseconds_in(double seconds) { return std::round(seconds * 1e6); }
 
 struct JobsUse {
   std::uint32_t job = 0;
@@ -176,7 +180,8 @@ class Survey {
       use.account = frame.account;
       const double part = part_in_period(frame);
       use.sum.add({1, frame.state == "failed" ? 1 : 0,
-                   part * frame.seconds * static_cast<double>(frame.cores), part * frame.cpu_seconds});
+                   microseconds_in(part * frame.seconds) * static_cast<double>(frame.cores),
+                   microseconds_in(part * frame.cpu_seconds)});
     });
     use.is_in_period =
         use.sum.attempts != 0 || volume.began >= since_ ||
@@ -197,7 +202,7 @@ class Survey {
   std::map<std::uint32_t, const JobRecord*> records_;
 };
 
-Cell hours_in(double seconds) { return Fine{seconds / 3600}; }
+Cell hours_in(double microseconds) { return Fine{microseconds / 3600e6}; }
 
 void print_jobs(const std::vector<JobsUse>& uses, bool json) {
   Table table({"job", "name", "user", "account", "attempts", "failed", "core_hours_held", "core_hours_used"},
