@@ -49,7 +49,12 @@ ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Post& post, Kerne
       files_(files),
       root_(std::move(root)),
       seed_(seed) {
-  if (!root_.empty()) roster.on_change([this](const ViewChange&) { adopt(); });
+  if (!root_.empty()) {
+    roster.on_change([this](const ViewChange&) {
+      adopt();
+      remove_next_adopted();
+    });
+  }
   post.on<MakeScratch>([this](Incarnation, const MakeScratch& order) {
     make({.id = order.owner.id, .uid = order.owner.uid, .scratch = order.folder}, order.owner, [] {});
   });
@@ -204,6 +209,11 @@ void ScratchFolders::conclude(JobId job) {
   for (const auto& waiter : ended.mapped().waiters) waiter();
 }
 
+bool ScratchFolders::is_first_coordinator() const {
+  const std::vector<NodeId>& coordinators = roster_.view().coordinators;
+  return !coordinators.empty() && coordinators.front() == roster_.here();
+}
+
 void ScratchFolders::adopt() {
   if (is_listing_ || std::max(roster_.last_loss(), roster_.view().seated_in) <= listed_in_) return;
   listed_in_ = roster_.view().number;
@@ -211,8 +221,7 @@ void ScratchFolders::adopt() {
 }
 
 void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
-  const std::vector<NodeId>& coordinators = roster_.view().coordinators;
-  is_listing_ = !coordinators.empty() && coordinators.front() == roster_.here();
+  is_listing_ = is_first_coordinator();
   if (!is_listing_) return;
   ledger_.list(first, list_patience, [this, first, listed = std::move(listed)](Result<JobPage> page) mutable {
     if (!page) return adopt_from(first, std::move(listed));
@@ -222,7 +231,7 @@ void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
       if (!adopted_.insert(job.id).second) continue;
       ledger_.await_end(job.id, [this, job](const Result<JobRecord>& ended) {
         to_remove_.push_back(ended.value_or(job));
-        if (to_remove_.size() == 1) remove_next_adopted();
+        remove_next_adopted();
       });
     }
     if (page->next) return adopt_from(*page->next, std::move(listed));
@@ -233,10 +242,14 @@ void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
 }
 
 // One at a time, since the dead node may have begun a thousand jobs, and each removal acts as another user.
+// Whoever takes the seat adopts them too, so the drain of a node that has left it does not wait for them.
 void ScratchFolders::remove_next_adopted() {
+  if (is_removing_adopted_ || to_remove_.empty() || !is_first_coordinator()) return;
+  is_removing_adopted_ = true;
   remove_unless_kept(to_remove_.front(), std::nullopt, [this] {
     to_remove_.pop_front();
-    if (!to_remove_.empty()) remove_next_adopted();
+    is_removing_adopted_ = false;
+    remove_next_adopted();
   });
 }
 

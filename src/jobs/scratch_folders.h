@@ -60,6 +60,7 @@ class ScratchFolders {
                           std::function<void()> done);
   void watch(const JobRecord& job, int looks_left);
   void conclude(JobId job);
+  bool is_first_coordinator() const;
   void adopt();
   void adopt_from(JobId first, std::set<JobId> listed);
   void remove_next_adopted();
@@ -81,7 +82,8 @@ class ScratchFolders {
   ViewNumber listed_in_ = 0;  // When we last began to look for the jobs of dead nodes.
   bool is_listing_ = false;
   std::set<JobId> adopted_;
-  std::deque<JobRecord> to_remove_;  // Adopted, and ended. The first is being removed.
+  std::deque<JobRecord> to_remove_;   // Adopted, and ended.
+  bool is_removing_adopted_ = false;  // The first of those.
   Lifetime lifetime_;
 };
 

@@ -4,6 +4,7 @@
 #include "jobs/receipts.h"
 #include "jobs/reruns.h"
 #include "office.h"
+#include "only_tended.h"
 
 namespace vproc::sim {
 namespace {
@@ -12,20 +13,13 @@ constexpr Uid artist{7};
 const std::string receipts_folder = "/scratch/receipts";
 
 // Notes what is removed, and has no files.
-class Removals final : public FileSystem {
+class Removals final : public OnlyTended {
  public:
   void tend(const Job& job, local::Request request, FileCallback<local::Reply> done) override {
     EXPECT_EQ(job.uid, artist);
     paths.push_back(std::get<local::Remove>(request).path);
     done(local::Reply{});
   }
-  void open(const Job&, std::string, int, std::uint32_t, FileCallback<std::shared_ptr<File>>) override {}
-  void stat(const Job&, std::string, bool, FileCallback<FileStatus>) override {}
-  void access(const Job&, std::string, int, FileCallback<void>) override {}
-  void list(const Job&, std::string, FileCallback<std::vector<std::string>>) override {}
-  void resolve(const Job&, std::string, FileCallback<std::string>) override {}
-  void load(const Job&, std::string, std::size_t, FileCallback<std::string>) override {}
-  void home_of(const Job&, std::string, FileCallback<std::string>) override {}
 
   std::vector<std::string> paths;
 };
