@@ -64,7 +64,7 @@ void Fencing::on_verdict() {
     lost_jobs_ = ended->agents().groups();
     lost_jobs_.merge(ended->keepers().jobs());
   }
-  warden_.on_verdict();
+  warden_.on_verdict({ended->keepers().longest_patience()});
 }
 
 void Fencing::on_stop() {

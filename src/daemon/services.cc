@@ -61,6 +61,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                {.doors = config.keepers_doors(),
                 .lifeline = lifeline,
                 .farm_tmp = config.farm_tmp ? config.farm_tmp->space.get() : -1,
+                .lease = config.lease,
                 .setting_for = std::bind_front(&agent::Agents::setting_for, &agents_),
                 .places = config.heeds_ties ? std::optional(config.places) : std::nullopt,
                 .mounts = config.mounts,

@@ -52,6 +52,7 @@ Keepers::Keepers(boost::asio::io_context& loop, Node& node, Streams& streams, li
     found->second->order.is_to_end = true;
     found->second->send();
   };
+  node.room().kept_holds().allow_for_lease(machine_.lease);
   find_earlier();
 }
 
@@ -182,6 +183,15 @@ std::optional<std::vector<pid_t>> Keepers::claimed() const {
       keepers.push_back(link->report().keeper);
   }
   return keepers;
+}
+
+Duration Keepers::longest_patience() const {
+  Duration longest{};
+  for (const KeptFrame* frame : attended_) longest = std::max(longest, frame->patience());
+  for (const auto& [hold, link] : unattended_) {
+    if (link->report().booking) longest = std::max(longest, as_found(link->report()).patience);
+  }
+  return longest;
 }
 
 std::map<pid_t, JobId> Keepers::jobs() const {

@@ -20,6 +20,7 @@ class Keepers final : public KeptLauncher {
     std::filesystem::path doors;  // See doors.h.
     int lifeline = -1;
     int farm_tmp = -1;
+    Duration lease{};
     std::function<agent::StartAgent(const Job&)> setting_for;
     std::optional<ties::Places> places;  // On a farm of several machines, as are the next two.
     mounts::Declarations mounts;
@@ -43,6 +44,7 @@ class Keepers final : public KeptLauncher {
 
   bool has_any() const { return !attended_.empty() || !unattended_.empty(); }
   std::map<pid_t, JobId> jobs() const;  // By keeper.
+  Duration longest_patience() const;    // For which any of them would await the node's next life.
   // The keepers of earlier lives whose frames are to go on with their unsent writes. Empty until that is
   // known of each.
   std::optional<std::vector<pid_t>> claimed() const;

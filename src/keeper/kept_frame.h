@@ -31,6 +31,7 @@ class KeptFrame final : public Pproc {
 
   pid_t keeper() const { return link_->report().keeper; }
   JobId job() const { return self_->job().id; }
+  Duration patience() const { return link_->order.patience.value_or(Duration()); }
   void renew_lease();  // Also outside a turn.
   void attend();       // At each renewal, in a turn.
 

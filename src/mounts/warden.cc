@@ -45,7 +45,7 @@ void Warden::on_lease(Instant end, Instant now) {
 }
 
 // A verdict comes before the lease's end only if the machine's clocks have stopped.
-void Warden::on_verdict(Instant now) {
+void Warden::on_verdict(Duration patience, Instant now) {
   next_lifes_lease_.reset();
   if (std::holds_alternative<Condemned>(state_)) return;
   if (std::holds_alternative<Holding>(state_)) discard();
@@ -54,7 +54,7 @@ void Warden::on_verdict(Instant now) {
   if (const Frozen* frozen = std::get_if<Frozen>(&state_)) {
     may_have_leaked_ |= now < lease_end_ || !machine_.has_gate_held();
     machine_.shut_gate();
-    state_ = Condemned{frozen->since + time_to_look};
+    state_ = Condemned{frozen->since + time_to_look, patience};
     return tick(now);
   }
   machine_.let_programs_be_killed();
@@ -109,7 +109,7 @@ void Warden::tick(Instant now) {
     frozen->is_shut = true;
   } else if (std::holds_alternative<Condemned>(state_) && machine_.do_only_kept_frames_owe()) {
     machine_.abandon_task();
-    state_ = Holding{now + longest_holding};
+    state_ = Holding{now + std::get<Condemned>(state_).patience + time_for_last_claims};
     machine_.let_programs_be_killed();
   } else {
     const bool are_alive = std::holds_alternative<Condemned>(state_);

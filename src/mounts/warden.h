@@ -19,7 +19,8 @@ class Warden {
  public:
   // For what killed programs have left. Their daemon's death is told after this, whatever its lease.
   static constexpr Duration longest_last_flush = 3s;
-  static constexpr Duration longest_holding = 7s;  // For the next life to join, and to hear all claims.
+  // Kept frames' bytes are held for this beyond their patience, since the next life may find them at its end.
+  static constexpr Duration time_for_last_claims = 7s;
 
   enum class Task : std::uint8_t {
     // Ends once every program is frozen, is in no call that changes a file, and has no byte left to send.
@@ -52,8 +53,9 @@ class Warden {
   Warden(Machine& machine, Legacy legacy, Instant now);
 
   void on_lease(Instant end, Instant now);  // Also with the same end, when the node gets programs.
-  void on_verdict(Instant now);             // The programs live until `let_programs_be_killed`.
-  void on_daemon_gone(Instant now);         // They have been sent SIGKILL.
+  // The programs live until `let_programs_be_killed`. `patience` is the longest that a kept frame is awaited.
+  void on_verdict(Duration patience, Instant now);
+  void on_daemon_gone(Instant now);  // They have been sent SIGKILL.
   // From the next life: whether each kept frame that owes anything has been claimed.
   void on_claims(bool are_all_claimed, Instant now);
   void on_done(Instant now);
@@ -74,6 +76,7 @@ class Warden {
   };
   struct Condemned {  // The same, for a last moment.
     Instant until;
+    Duration patience;
   };
   struct Holding {  // The gate stays shut on what kept frames owe, until it is known whether they go on.
     Instant until;

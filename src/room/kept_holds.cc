@@ -7,8 +7,7 @@
 namespace vproc::room {
 namespace {
 
-// A vigil claims its frame as soon as it has the view in which this node joined.
-constexpr Duration time_for_claims = 5s;
+constexpr Duration least_time_for_claims = 5s;
 constexpr Duration between_surveys = 100ms;
 
 }  // namespace
@@ -20,6 +19,7 @@ KeptHolds::KeptHolds(Roster& roster, Timers& timers, Post& post, Kernel& kernel,
       post_(post),
       kernel_(kernel),
       holds_(holds),
+      time_for_claims_(least_time_for_claims),
       waits_timer_(timers, [this] { review_waits(); }),
       counts_timer_(timers, [this] { check_counts(); }) {
   post.on<AwaitFrame>([this](Incarnation from, const AwaitFrame& claim) { on(from, claim); });
@@ -31,6 +31,12 @@ KeptHolds::KeptHolds(Roster& roster, Timers& timers, Post& post, Kernel& kernel,
 Claimant KeptHolds::claimant_of(const Vproc& attempt) {
   const Box<Attempt>& record = Kernel::tenancy_of(attempt)->attempt;
   return Claimant::of(attempt.ppid(), attempt.job(), record && !record->need.output.empty());
+}
+
+// A vigil claims its frame as soon as it has the view in which this node joined. But its node may stall for a
+// lease and a seventh, and live.
+void KeptHolds::allow_for_lease(Duration lease) {
+  time_for_claims_ = std::max(least_time_for_claims, lease * 10 / 7);
 }
 
 void KeptHolds::add_found(Found frame) {
@@ -46,8 +52,8 @@ void KeptHolds::book_found() {
     if (frame == frames_.end()) continue;
     frame->second.is_pinned = holds_.restore(found.hold, found.demand, found.devices, found.ran);
     if (!frame->second.is_pinned) end_frame(found.hold, frame->second);
-    frame->second.until = timers_.now() + time_for_claims;
-    waits_timer_.set_within(time_for_claims);
+    frame->second.until = timers_.now() + time_for_claims_;
+    waits_timer_.set_within(time_for_claims_);
   }
 }
 

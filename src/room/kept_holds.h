@@ -28,8 +28,9 @@ class KeptHolds {
 
   static Claimant claimant_of(const Vproc& attempt);
 
-  void add_found(Found frame);  // Before this node's first view.
-  void vouch();                 // Whatever this machine had to discard has been, so those can be offered.
+  void allow_for_lease(Duration lease);  // The farm's, if it may be longer than usual.
+  void add_found(Found frame);           // Before this node's first view.
+  void vouch();  // Whatever this machine had to discard has been, so those can be offered.
 
   // For the attempt that a frame runs under, at first and then from time to time. It gives who would await
   // the frame if this node died.
@@ -92,6 +93,7 @@ class KeptHolds {
   Post& post_;
   Kernel& kernel_;
   Holds& holds_;
+  Duration time_for_claims_;
   std::vector<Found> unbooked_;
   std::map<HoldId, Frame> frames_;
   bool is_vouched_ = false;

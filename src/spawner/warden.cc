@@ -77,11 +77,12 @@ class RealMachine final : public Warden::Machine {
     if (!order) return warden.on_daemon_gone(boot_time());
     if (const auto* claims = std::get_if<Claims>(&*order))
       return warden.on_claims(debts_ == nullptr || debts_->are_owed_only_by(claims->keepers), boot_time());
-    const auto* renewal = std::get_if<Renewal>(&*order);
-    if (renewal == nullptr) {
+    if (const auto* verdict = std::get_if<Verdict>(&*order)) {
       ++answers_owed_;
-      return warden.on_verdict(boot_time());
+      return warden.on_verdict(verdict->patience, boot_time());
     }
+    const auto* renewal = std::get_if<Renewal>(&*order);
+    if (renewal == nullptr) return;
     has_agents_ = renewal->has_agents;
     warden.on_lease(Instant(renewal->lease_end), boot_time());
   }

@@ -59,7 +59,7 @@ void WardenLink::start() {
   process_ = std::move(*started);
   socket_.assign(ours.release());
   unanswered_ = 1;
-  unanswered_since_ = Clock::now();
+  settling_since_ = Clock::now();
   listen();
 }
 
@@ -110,20 +110,23 @@ void WardenLink::renew(Instant lease_end, bool has_agents, int farm_tmp) {
 }
 
 void WardenLink::tell_claims(Claims claims) {
-  if (has_warden() && unanswered_ != 0)
-    os::send_parcel(socket_.native_handle(), {encode(WardensOrder(std::move(claims)))});
+  if (!has_warden() || unanswered_ == 0) return;
+  os::send_parcel(socket_.native_handle(), {encode(WardensOrder(std::move(claims)))});
+  settling_since_ = std::min(settling_since_, Clock::now());
 }
 
-void WardenLink::on_verdict() {
+void WardenLink::on_verdict(Verdict verdict) {
   if (!is_needed_) return;
   has_life_ended_ = true;
   if (!has_warden()) return start();
   syscall(SYS_pidfd_send_signal, process_.get(), SIGCONT, nullptr, 0);
-  if (!os::send_parcel(socket_.native_handle(), {encode(WardensOrder(Verdict{}))})) {
+  if (!os::send_parcel(socket_.native_handle(), {encode(WardensOrder(verdict))})) {
     syscall(SYS_pidfd_send_signal, process_.get(), SIGKILL, nullptr, 0);
     return;
   }
-  if (unanswered_++ == 0) unanswered_since_ = Clock::now();
+  // A second verdict ends the holding.
+  settling_since_ =
+      unanswered_++ == 0 ? Clock::now() + verdict.patience : std::min(settling_since_, Clock::now());
   may_kill_ = false;
   await([this] { return may_kill_; }, patience_at_verdict);
 }
@@ -133,7 +136,7 @@ void WardenLink::let_go() {
 }
 
 bool WardenLink::is_stuck() const {
-  return unanswered_ != 0 && Clock::now() > unanswered_since_ + patience_with_debts;
+  return unanswered_ != 0 && Clock::now() > settling_since_ + patience_with_debts;
 }
 
 }  // namespace vproc::spawner

@@ -32,8 +32,8 @@ class WardenLink {
   // `farm_tmp` is a mount namespace, or -1.
   void renew(Instant lease_end, bool has_agents, int farm_tmp);
   void tell_claims(Claims claims);
-  void on_verdict();  // Before the programs are killed. It waits for a moment.
-  void let_go();      // After that, if the daemon stops.
+  void on_verdict(Verdict verdict);  // Before the programs are killed. It waits for a moment.
+  void let_go();                     // After that, if the daemon stops.
   bool has_warden() const { return socket_.is_open(); }
   // The last life's debts have long been neither sent nor discarded, so the node is of no use.
   bool is_stuck() const;
@@ -53,8 +53,8 @@ class WardenLink {
   bool is_needed_ = false;
   bool has_life_ended_ = false;  // And its debts are not settled.
   bool may_kill_ = false;
-  int unanswered_ = 0;  // Orders that are owed a Settled.
-  Instant unanswered_since_{};
+  int unanswered_ = 0;        // Orders that are owed a Settled.
+  Instant settling_since_{};  // In the future while the debts may only be held for kept frames.
   Lifetime lifetime_;
 };
 

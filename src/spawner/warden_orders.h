@@ -24,7 +24,9 @@ struct Renewal {  // It comes with the mount namespace of the farm's /tmp, if th
   Duration lease_end{};
   bool has_agents = false;
 };
-struct Verdict {};
+struct Verdict {
+  Duration patience{};  // The longest that a kept frame is awaited.
+};
 struct Claims {                       // After a renewal, until the verdict has been answered.
   std::vector<std::int32_t> keepers;  // Of the frames that will go on. No other will.
 };

@@ -19,6 +19,7 @@ class World final : public Warden::Machine {
  public:
   bool reaches_server = true, has_gate = false, is_writing = true, is_warden_paused = false;
   bool is_busy = true, is_kept = false;
+  Duration patience{};  // Of kept frames.
   int life = 1, discards = 0, leaks = 0;
   std::set<int> unsent;
   Instant now{1h}, lease_end{};
@@ -34,7 +35,7 @@ class World final : public Warden::Machine {
     ++unanswered_;
     orders_.emplace_back([this] {
       ++answers_owed_;
-      warden_.on_verdict(now);
+      warden_.on_verdict(patience, now);
     });
     dead_up_to_ = life++;
     may_run_until_ = {};
@@ -169,6 +170,27 @@ TEST(Warden, KeptFramesBytesAreHeldUntilTheyAreClaimedUnderALease) {
     work(world, 20);
     EXPECT_EQ(world.discards, fate == Fate::claimed ? 0 : 1);
     EXPECT_TRUE(world.has_gate && world.do_programs_run());
+  }
+}
+
+TEST(Warden, KeptFramesBytesAreHeldForANodeThatIsSlowToJoinButNoLongerThanItsFramesAreAwaited) {
+  for (const Duration joining : {290s, 310s}) {
+    World world;
+    world.is_kept = true;
+    world.patience = 300s;
+    work(world);
+    world.reaches_server = false;
+    world.pass(2 * lease);
+    world.reaches_server = true;
+    world.hear_verdict();
+    world.pass(joining);
+    const bool is_in_time = joining < world.patience;
+    EXPECT_EQ(world.has_gate, is_in_time);
+    work(world, 1);
+    world.tell_claims(true);
+    work(world);
+    EXPECT_EQ(world.discards, is_in_time ? 0 : 1);
+    EXPECT_TRUE(world.do_programs_run());
   }
 }
 
