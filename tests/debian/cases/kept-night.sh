@@ -91,4 +91,15 @@ for n in 1 2; do check "the bytes of frame $n" "$(sed -n 's/^take //p' $n.log | 
 within 30 eval '! pgrep ^vpd-frame' || fault 'a keeper is left'
 kill "$licences"
 operator count --remove blender
+
+# The way back to an earlier protocol is the one that the daemon's log gives.
+override=/machines/render1/etc/systemd/system/vpd.service.d
+install -Dm644 /dev/stdin $override/back.conf <<'END'
+[Service]
+ExecStart=
+ExecStart=/usr/bin/vpd --config /etc/vproc/vpd.toml --replace-coordinators
+END
+FOLDER=/ on 1 systemctl daemon-reload
 upgrade_to vproc.deb
+rm -r $override
+restart 1
