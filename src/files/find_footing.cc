@@ -10,9 +10,9 @@
 #include "base/first_line.h"
 #include "files/digests.h"
 #include "files/operations.h"
+#include "files/own_mounts.h"
 #include "files/sight.h"
 #include "likeness/marks.h"
-#include "os/mountinfo.h"
 
 namespace vproc::files {
 namespace {
@@ -56,8 +56,8 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
   const OrErrno<std::string> present = Resolve{path}.perform();
   if (!present) return tl::unexpected(present.error());
   const fs::path folder = *present;
-  const Mounts all = os::read_mounts().value_or(Mounts());
-  likeness::Footing footing{stamp_of(folder, S_IFDIR, all, question.job_began_ns)};
+  const std::shared_ptr<const Mounts> all = own_mounts().value_or(std::make_shared<const Mounts>());
+  likeness::Footing footing{stamp_of(folder, S_IFDIR, *all, question.job_began_ns)};
   if (!footing.folder) return footing;
   std::error_code leads_nowhere;
   if (question.entered_by != question.folder.path)
@@ -70,7 +70,7 @@ OrErrno<likeness::Footing> FindFooting::perform() const {
 
   fs::path next = question.command.empty() ? "" : search(folder, question.command, question.search_path);
   while (!next.empty() && !is_kernels_file(next.native()) && footing.programs.size() <= most_interpreters) {
-    std::optional<Stamp> program = stamp_of(next, S_IFREG, all, question.job_began_ns);
+    std::optional<Stamp> program = stamp_of(next, S_IFREG, *all, question.job_began_ns);
     if (!program) break;
     const OrErrno<std::uint64_t> digest = program->is_served ? 0 : digest_of_file(next);
     if (!digest) return tl::unexpected(digest.error());

@@ -14,9 +14,9 @@
 
 #include "files/digests.h"
 #include "files/links.h"
+#include "files/own_mounts.h"
 #include "files/sight.h"
 #include "os/fd.h"
-#include "os/mountinfo.h"
 #include "ties/places.h"
 
 namespace vproc::files {
@@ -198,8 +198,8 @@ bool has_changed_since(const std::string& path, std::int64_t time_ns) {
 }
 
 OrErrno<std::vector<Line>> TakeStock::perform() const {
-  return os::read_mounts().map([this](const os::Mounts& all) {
-    Stocktaker taker(all);
+  return own_mounts().map([this](const std::shared_ptr<const os::Mounts>& all) {
+    Stocktaker taker(*all);
     std::vector<Line> lines = order.lines;
     for (Line& line : lines) {
       taker.renew(line);
