@@ -8,7 +8,8 @@ printf 'all: %s\nout.%%:\n\t@need -r licence=1 --retry 3 ./render $* >log.$*\n' 
 start shot on 1 vp run --place "$(either auto here)" make -j 18
 queued() { on 1 vp jobs --json | jq -e '.[0].queued == 17' >/dev/null; }
 await queued
-sleep 2
+are_with_make() { on 1 vp ps --json | jq -e 'all(.node == 1 or (.command | contains("need") | not))' >/dev/null; }
+within 20 are_with_make || fail "the recipes' shells have not come back to make"
 unplug 6
 is_down() { on 1 vp nodes --json | jq -e '.[5].state == "down"' >/dev/null; }
 await is_down
