@@ -2,7 +2,7 @@
 # Once it is killed it has vanished, and its job is hung up at once. Control: nothing is reset.
 machines 4
 workstation
-start job on 9 env VP_NODE=4 vp run --place here --grace 10 -c 'migrate 1 || exit; trap "touch hung-up; exit" HUP; echo started; while :; do sleep 0.2; done'
+start job on 9 env VP_NODE=4 vp run --place here -c 'migrate 1 || exit; trap "touch hung-up; exit" HUP; echo started; while :; do sleep 0.2; done'
 await said job started
 client=$(pgrep -f '^vp run --place here')
 set +m
