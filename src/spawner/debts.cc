@@ -80,9 +80,9 @@ std::vector<HeldFile> Debts::list_files(const std::vector<pid_t>& programs, std:
   for (const auto list : {open_files_of, mapped_files_of}) {
     for (const pid_t program : programs) {
       for (HeldFile& file : list(program, devices)) {
-        std::optional<LockedFile> locked = file.fd >= 0 ? LockedFile::of(file) : std::nullopt;
+        std::optional<LeftFile> left = LeftFile::of(file);
         const std::scoped_lock lock(mutex_);
-        if (locked) locked_.push_back(std::move(*locked));
+        if (left) left_.push_back(std::move(*left));
         if (file.is_written()) written_.insert({keeper.value_or(getpgid(program)), file.path});
         files.push_back(std::move(file));
       }
@@ -251,13 +251,12 @@ std::vector<WrittenFile> Debts::written_files() {
 }
 
 // Only once the programs have closed theirs can ours be the last.
-void Debts::release_locks() {
+void Debts::release_files() {
   on_thread([this, self = shared_from_this()] {
     const Clock::time_point late = Clock::now() + 12 * longest_forcing;
     while (!have_programs_ended() && Clock::now() < late) std::this_thread::sleep_for(look_period);
     const std::scoped_lock lock(mutex_);
-    for (LockedFile& file : std::exchange(locked_, {}))
-      on_thread([file = std::move(file)] { file.release(); });
+    for (LeftFile& file : std::exchange(left_, {})) on_thread([file = std::move(file)] { file.release(); });
   });
 }
 

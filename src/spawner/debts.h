@@ -24,7 +24,7 @@ class Debts : public std::enable_shared_from_this<Debts> {
   void abandon() { is_flush_wanted_ = false; }
 
   std::vector<WrittenFile> written_files();
-  void release_locks();  // Once the gate is open again. It does not wait.
+  void release_files();  // Once the gate is open again. It does not wait.
 
  private:
   using OnDevice = std::function<void(std::uint64_t device)>;
@@ -46,7 +46,7 @@ class Debts : public std::enable_shared_from_this<Debts> {
   std::optional<Devices> owed_;     // Empty while a program may be in any call, on any of them.
   std::set<pid_t> indebted_keepers_;  // Their frames may owe more than that, even once they are killed.
   std::set<WrittenFile> written_;
-  std::vector<LockedFile> locked_;
+  std::vector<LeftFile> left_;
   std::set<std::pair<pid_t, int>> told_;  // Bystanders, with their signals.
 };
 

@@ -177,7 +177,7 @@ class RealMachine final : public Warden::Machine {
       if (bytes < most_named_bytes) news.late.push_back(std::move(file));
     }
     if (std::exchange(has_discarded_, false)) {
-      debts_->release_locks();
+      debts_->release_files();
       std::erase_if(mounts_, [](const auto& entry) { return !entry.second->is_open(); });  // To try again.
     }
     if (!task_.valid()) forget_debts();

@@ -148,28 +148,41 @@ void tell_of_loss(pid_t process, std::string_view path, int signal) {
              path.empty() ? "the file that it is closing" : fmt::format("{:?}", path));
 }
 
-std::optional<LockedFile> LockedFile::of(const HeldFile& file) {
-  if (text_of(fmt::format("/proc/{}/fdinfo/{}", file.process, file.fd)).find("\nlock:") == std::string::npos)
-    return std::nullopt;
+std::optional<LeftFile> LeftFile::of(const HeldFile& file) {
+  const bool is_locked =
+      file.fd >= 0 &&
+      text_of(fmt::format("/proc/{}/fdinfo/{}", file.process, file.fd)).find("\nlock:") != std::string::npos;
+  if (!is_locked && !file.is_written()) return std::nullopt;
   const std::string status = task_file(file.process, file.process, "status");
-  LockedFile locked;
-  locked.place_ = std::make_shared<os::Fd>(open(link_to(file).c_str(), O_PATH | O_CLOEXEC));
-  if (!(field_of(status, "Uid") >> locked.user_) ||
-      !(field_of(status, "Gid") >> locked.groups_.emplace_back()))
+  LeftFile left;
+  left.path_ = file.path;
+  left.device_ = file.device;
+  left.inode_ = file.inode;
+  if (is_locked) left.place_ = std::make_shared<os::Fd>(open(link_to(file).c_str(), O_PATH | O_CLOEXEC));
+  if (!(field_of(status, "Uid") >> left.user_) || !(field_of(status, "Gid") >> left.groups_.emplace_back()))
     return std::nullopt;
   std::istringstream groups = field_of(status, "Groups");
-  for (gid_t group = 0; groups >> group;) locked.groups_.push_back(group);
-  return locked;
+  for (gid_t group = 0; groups >> group;) left.groups_.push_back(group);
+  return left;
 }
 
 // The library's setgroups would change every thread.
-void LockedFile::release() const {
+void LeftFile::release() const {
   syscall(SYS_setgroups, groups_.size() - 1, groups_.data() + 1);
   setfsgid(groups_.front());
   setfsuid(user_);
-  const std::string link = fmt::format("/proc/self/fd/{}", place_->get());
+  const auto place = place_ != nullptr
+                         ? place_
+                         : std::make_shared<os::Fd>(open(path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  struct statx found {};
+  statx(place->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &found);
+  if (found.stx_ino != inode_ || makedev(found.stx_dev_major, found.stx_dev_minor) != device_) return;
+  const std::string link = fmt::format("/proc/self/fd/{}", place->get());
   for (const int access : {O_RDONLY, O_WRONLY}) {
-    if (os::Fd(open(link.c_str(), access | O_CLOEXEC))) return;
+    const os::Fd file(open(link.c_str(), access | O_CLOEXEC));
+    if (!file) continue;
+    fdatasync(file.get());
+    return;
   }
 }
 

@@ -39,15 +39,19 @@ Flushed flush_file(const HeldFile& file);
 // NFS gives such a process only EINTR, which programs pass over. So it gets the signal, and the log a line.
 void tell_of_loss(pid_t process, std::string_view path, int signal);
 
-// A server that never heard of a killed program's `close` keeps its locks, until its user closes that file.
-class LockedFile {
+// A file that its user must open once more after a discard. A server that never heard of a killed program's
+// `close` keeps its locks, until its user closes that file. And until somebody syncs it, the kernel gives the
+// error of its discarded writes to the next writer, which may be the program's next attempt.
+class LeftFile {
  public:
-  static std::optional<LockedFile> of(const HeldFile& file);  // Empty if no lock is held through it.
-  void release()
-      const;  // It needs a thread of its own, which becomes the user's. It may wait for the server.
+  static std::optional<LeftFile> of(const HeldFile& file);  // Empty unless it is written or locked.
+  // It needs a thread of its own, which becomes the user's. It may wait for the server.
+  void release() const;
 
  private:
-  std::shared_ptr<os::Fd> place_;
+  std::shared_ptr<os::Fd> place_;  // Only if it is locked, since NFS hides a file that is removed while held.
+  std::string path_;
+  std::uint64_t device_ = 0, inode_ = 0;
   uid_t user_ = 0;
   std::vector<gid_t> groups_;  // The user's own comes first.
 };
