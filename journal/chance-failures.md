@@ -191,3 +191,8 @@ That this explains the one failure in 187 is inferred. On six busy cores the flo
 
 `e2e_gateways` allows a shot on 20 nodes to call 10 of them, and once counted 11. It counted every connection, and a machine's gateway changes as its nodes join and as coordinators are chosen. An idle connection stays for ten minutes.
 On busy cores it counted 4 to 12 nodes in 24 runs, and over 10 in two, whose shots had called none. It now counts the connections whose bytes grew during the shot: 1 to 5 nodes in 35 runs, with the same limit.
+
+## A limit that the records had crept up to
+
+We had the suites log both sides of each comparison, and each wait that used over a fifth of its limit. One bound was near: `e2e_memory` measured 1,896 KiB of its 2,048, and failed once in 24 further runs.
+[The listing now leaves less](coordinator-memory.md#and-again-until-the-test-failed-by-chance), and the test is unchanged. The next field in a job's record should go in a `Box`.

@@ -53,3 +53,16 @@ Two earlier starts were stopped unjudged: they ran from a copy of the tree that 
 Names, progress, notices, retries and scratch folders took a record to 528 bytes, and the test of 2 MiB failed at 2.1 (it had been 1.2). Our first guess was the flight recorder's ring,
 and reserving it at once changed nothing. Measured stage by stage, 0.6 MiB more was in the records themselves and 0.25 MiB more in the copies that a listing makes. A listing's pages are now a third as long,
 and the figure is 1.7 MiB. Keeping the rare parts of a record behind a pointer would win back the rest, and is not done.
+
+## And again, until the test failed by chance
+
+With prerequisites, redos and operators' limits a record is 824 bytes. The test then measured 2,068 KiB in one run of 24, against its 2,048. The records take about 1,570, and a listing left 350 more.
+
+| The worst node's growth, on busy cores | KiB | Runs | `vp jobs` of 1,000, three medians of 9 |
+|---|--:|--:|--:|
+| 9c80b441 | 1,720 to 1,760 | 3 | |
+| Pages of 34 records | 1,896 to 1,980 | 15 | 38, 48 and 38 ms |
+| The same, with each page's vector reserved | 1,872 to 1,976 | 4 | |
+| Pages of 17 | 1,728 to 1,888 | 22 | 51, 50 and 46 ms |
+
+A page now has 17 records up to a table of 1,100, and 34 from 2,200 on, so a large farm's listing makes no more round trips than it did. To box the rare fields would change a layout that is on the wire, and is still not done.

@@ -148,7 +148,9 @@ std::set<JobId> RecordTable::attempts_of(JobId job) const {
 
 JobPage RecordTable::list(JobId from, const JobFilter& filter) const {
   // Three coordinators each send the asker a page, so each sends a third of what may be held at once.
-  const std::size_t page_size = (context_.options.page_size + 2) / 3;
+  const std::size_t third = (context_.options.page_size + 2) / 3;
+  // The heap keeps room for some ten copies of a page, which would be much beside a small table.
+  const std::size_t page_size = std::clamp(entries_.size() / 64, (third + 1) / 2, third);
   JobPage page;
   const auto add = [&](const JobRecord& record) {
     if (page.records.size() == page_size) {
