@@ -35,6 +35,7 @@ class Gateways(RigTest):
             self.assertLessEqual(len(nodes(new) - nodes(old)), 2)
         used = [len(nodes(new - old)) for old, new in zip(before, after)]
         self.assertTrue(0 < sum(used) <= self.rig.size // 2, used)
+        self.assertLess(sum(len(nodes(calls)) for calls in after), self.rig.size)
 
     def test_ctrl_c_goes_round_a_break_between_two_machines(self):
         self.stop_a_shot_after(lambda: self.rig.drop(f"ip saddr {address(1)} ip daddr {address(4)} ip protocol tcp"))
