@@ -1,5 +1,6 @@
 """The packages, unpacked into a scratch folder."""
 import gzip
+import os
 import re
 import subprocess
 import tempfile
@@ -9,6 +10,9 @@ from pathlib import Path
 from harness import ROOT, VP
 
 BUILD_DEB = ROOT / "packaging/build-deb"
+IS_SANITIZED = b"__asan_init" in Path(VP).read_bytes()
+if IS_SANITIZED:  # Its programs have over a gigabyte even when stripped, which is too much to compress in time.
+    os.environ["DPKG_DEB_COMPRESSOR_TYPE"] = "none"
 
 
 class Package(unittest.TestCase):
@@ -55,7 +59,7 @@ class OtherSystems(unittest.TestCase):
         libraries = {"ld-linux-x86-64.so.2", "libc.so.6", "libm.so.6", "libgcc_s.so.1", "libssl.so.3", "libcrypto.so.3"}
         for program in ("vp", "vpd", "vsh"):
             headers = subprocess.check_output(["objdump", "-p", Path(VP).with_name(program)], text=True)
-            if "libstdc++" in headers and b"__asan_init" in Path(VP).read_bytes():
+            if "libstdc++" in headers and IS_SANITIZED:
                 self.skipTest("a sanitized build is not shipped")
             self.assertLessEqual(set(re.findall(r"NEEDED +(\S+)", headers)), libraries, program)
             versions = re.findall(r"^ +0x\w+ 0x\w+ \d+ ([A-Z]+)_(\S+)$", headers, re.MULTILINE)
