@@ -39,8 +39,9 @@ void KeptHolds::allow_for_lease(Duration lease) {
   time_for_claims_ = std::max(least_time_for_claims, lease * 10 / 7);
 }
 
+// A lien is no proof that its counts are still its own: that may have reached the matcher too late, or never.
 void KeptHolds::add_found(Found frame) {
-  const bool is_in_doubt = frame.claimant.may_have_heir() && !frame.demand.need.counts.empty();
+  const bool is_in_doubt = !frame.demand.need.counts.empty();
   frames_[frame.hold] = {State::unclaimed, frame.claimant, frame.ran, frame.patience,
                          is_in_doubt ? Counted::unknown : Counted::within_total};
   unbooked_.push_back(std::move(frame));
@@ -137,7 +138,6 @@ void KeptHolds::on(Incarnation from, const AwaitFrame& claim) {
   Frame* frame = find_for(from, claim.hold, claim.claimant);
   if (frame == nullptr || !frame->is_pinned || frame->state == State::ending) return;
   if (frame->state != State::set_aside) frame->state = State::claimed;
-  if (claim.has_lien) frame->counted = Counted::within_total;
   holds_.pass_to(claim.hold, claim.claimant.job);
   offer(claim.hold, *frame);
 }

@@ -3,7 +3,7 @@
 // Invariants:
 // - A frame that has no attempt has its room, from before any matcher has heard from this incarnation.
 // - Such a frame is ended unless a living node awaits it, or may be about to say so, or a heir may yet come.
-// - One whose counts were under no lien goes on only if the farm had them to spare when it was found.
+// - One that has counts goes on only if the farm was within their totals when it was found.
 #pragma once
 
 #include "base/lifetime.h"

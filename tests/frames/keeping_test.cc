@@ -217,6 +217,9 @@ TEST(KeptFramesUnderFaults, NeverGoOnAfterALaterRunNorOverbookALicenceAndLeaveNo
   EXPECT_GE(went_on, trials / 2);
 }
 
+// Under this seed, a storm of loss holds a lien up until its frame's seat has gone to another.
+TEST(KeptFramesUnderFaults, DoNotGoOnUnderALienThatCameTooLate) { render_under_faults(3694270108, false); }
+
 // Gives how many frames went on in a later attempt of their job. Each begins once the last has no process.
 int render_through_lost_scripts(std::uint64_t seed, bool trace) {
   Studio studio;
