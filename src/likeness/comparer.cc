@@ -371,22 +371,14 @@ void Comparer::ask_model(const Key& key) {
   send_question(inquiry, model->node);
 }
 
-bool Comparer::awaits_juror(Inquiry& inquiry) const {
-  if (inquiry.asked && roster_.is_alive(*inquiry.asked) && !roster_.is_suspect(inquiry.asked->node) &&
-      timers_.now() < inquiry.asked_at + Jury::patience)
-    return true;
-  inquiry.asked.reset();
-  return false;
-}
-
 // A juror whose mount has stalled is passed over, but somebody must answer.
 void Comparer::ask_jury(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
-  if (awaits_juror(inquiry)) return;
   const std::vector<const Member*> jurors = jurors_of(inquiry.job, roster_);
-  if (const NodeId next = inquiry.jury.call_next(inquiry.question, *inquiry.here, jurors, roster_);
-      next != no_node)
-    return send_question(inquiry, next);
+  for (const NodeId juror :
+       inquiry.jury.call(inquiry.question, *inquiry.here, jurors, roster_, timers_.now()))
+    post_.send(juror, ask_for(inquiry));
+  if (inquiry.jury.is_out()) return;
   if (inquiry.jury.needs_digests(*inquiry.here) && !std::exchange(inquiry.reads_large_files, true))
     return look_again(key);
   const auto [node, footing] = inquiry.jury.find(inquiry.question, *inquiry.here, jurors, roster_);
@@ -404,7 +396,10 @@ void Comparer::ask_first_with_tags(const Key& key) {
 // could fill the farm and wait for each other.
 void Comparer::ask_refuge(const Key& key) {
   Inquiry& inquiry = inquiries_.at(key);
-  if (awaits_juror(inquiry)) return;
+  if (inquiry.asked && roster_.is_alive(*inquiry.asked) && !roster_.is_suspect(inquiry.asked->node) &&
+      timers_.now() < inquiry.asked_at + Jury::patience)
+    return;
+  inquiry.asked.reset();
   std::erase_if(inquiry.refuges, [this](NodeId node) { return !roster_.is_up(node); });
   if (inquiry.refuges.empty()) {
     Verdict verdict = inquiry.verdict;
@@ -422,10 +417,14 @@ void Comparer::send_question(Inquiry& inquiry, NodeId to) {
   if (inquiry.asked && roster_.is_alive(*inquiry.asked)) return;
   inquiry.asked = roster_.incarnation_of(to);
   inquiry.asked_at = timers_.now();
+  post_.send(*inquiry.asked, ask_for(inquiry));
+}
+
+Comparer::Ask Comparer::ask_for(const Inquiry& inquiry) {
   const bool is_bare = inquiry.here && inquiry.here->file.is_bare;
   const auto bare_folder = static_cast<std::uint32_t>(is_bare ? inquiry.here->file.inodes.size() - 1 : 0);
-  post_.send(*inquiry.asked, Ask{inquiry.job, inquiry.question, bare_folder, inquiry.reads_large_files,
-                                 inquiry.source != Source::first_with_tags});
+  return {inquiry.job, inquiry.question, bare_folder, inquiry.reads_large_files,
+          inquiry.source != Source::first_with_tags};
 }
 
 void Comparer::on(NodeId from, const Told& told) {
@@ -433,13 +432,11 @@ void Comparer::on(NodeId from, const Told& told) {
   const auto found = inquiries_.find(key);
   if (found == inquiries_.end()) return;
   Inquiry& inquiry = found->second;
-  const bool is_awaited = inquiry.asked && inquiry.asked->node == from;
   if (inquiry.job.has_jury && inquiry.source == Source::model) {
-    if (is_awaited) inquiry.asked.reset();
-    if (told.footing && inquiry.jury.hear(roster_.find(from)->machine, from, *told.footing)) ask(key);
+    if (inquiry.jury.hear(roster_.find(from)->machine, from, told.footing)) ask(key);
     return;
   }
-  if (!is_awaited) return;
+  if (!inquiry.asked || inquiry.asked->node != from) return;
   if (!inquiry.here && told.footing) {
     inquiry.take_early_answer = [this, from, told] { on(from, told); };
     return;

@@ -121,10 +121,10 @@ class Comparer {
   void ask(const Key& key);
   void ask_model(const Key& key);
   void ask_jury(const Key& key);
-  bool awaits_juror(Inquiry& inquiry) const;
   void ask_first_with_tags(const Key& key);
   void ask_refuge(const Key& key);
   void send_question(Inquiry& inquiry, NodeId to);
+  static Ask ask_for(const Inquiry& inquiry);
   void turn_to(const Key& key, Source source);
   void on(NodeId from, const Told& told);
   void judge(const Key& key, const Footing& model, NodeId its_node);

@@ -31,23 +31,36 @@ Marks common_marks(const Marks& first, const Marks& second) {
   return common;
 }
 
-NodeId Jury::call_next(const Question& question, const Footing& here, const Jurors& jurors,
-                       const Roster& roster) {
+std::vector<NodeId> Jury::call(const Question& question, const Footing& here, const Jurors& jurors,
+                               const Roster& roster, Instant now) {
+  constexpr std::size_t enough = 2;
   const auto agrees = [&](const auto& ballot) { return !difference(question, here, ballot.second.footing); };
-  if (ballots_.size() >= 2 && std::ranges::all_of(ballots_, agrees)) return no_node;
+  const bool do_all_agree = std::ranges::all_of(ballots_, agrees);
+  std::erase_if(awaited_, [&](const auto& entry) {
+    const auto& [juror, until] = entry;
+    return !roster.is_alive(juror) || roster.is_suspect(juror.node) || now >= until;
+  });
+  if (do_all_agree && ballots_.size() >= enough) awaited_.clear();
   const auto is_uncalled = [&](const Member* juror) {
     return juror->machine != roster.machine() && !called_.contains(juror->machine);
   };
-  if (ballots_.empty() && std::ranges::none_of(jurors, is_uncalled)) called_.clear();
-  const auto next = std::ranges::find_if(jurors, is_uncalled);
-  if (next == jurors.end()) return no_node;
-  called_.insert((*next)->machine);
-  return (*next)->node;
+  if (ballots_.empty() && awaited_.empty() && std::ranges::none_of(jurors, is_uncalled)) called_.clear();
+  std::vector<NodeId> nodes;
+  for (const Member* juror : jurors) {
+    if (do_all_agree && ballots_.size() + awaited_.size() >= enough) break;
+    if (!is_uncalled(juror)) continue;
+    called_.insert(juror->machine);
+    awaited_.emplace_back(roster.incarnation_of(juror->node), now + patience);
+    nodes.push_back(juror->node);
+  }
+  return nodes;
 }
 
-bool Jury::hear(const std::string& machine, NodeId node, Footing footing) {
-  if (called_.contains(machine)) ballots_[machine] = {node, std::move(footing)};
-  return called_.contains(machine);
+bool Jury::hear(const std::string& machine, NodeId node, const std::optional<Footing>& footing) {
+  std::erase_if(awaited_, [&](const auto& entry) { return entry.first.node == node; });
+  if (!footing || !called_.contains(machine)) return false;
+  ballots_[machine] = {node, *footing};
+  return true;
 }
 
 bool Jury::needs_digests(const Footing& here) const {

@@ -24,9 +24,12 @@ class Jury {
   static constexpr Duration patience = 3s;  // With one juror.
   using Jurors = std::vector<const Member*>;
 
-  // Who is to be asked now, or no_node if enough have been.
-  NodeId call_next(const Question& question, const Footing& here, const Jurors& jurors, const Roster& roster);
-  bool hear(const std::string& machine, NodeId node, Footing footing);  // False unless it was called.
+  // Who is to be asked now, all at once. A juror that has died or is late gives its place to another.
+  std::vector<NodeId> call(const Question& question, const Footing& here, const Jurors& jurors,
+                           const Roster& roster, Instant now);
+  bool is_out() const { return !awaited_.empty(); }  // After a call: whether answers must be waited for.
+  // Whether that was a ballot. A juror whose agent has failed gives none.
+  bool hear(const std::string& machine, NodeId node, const std::optional<Footing>& footing);
   bool needs_digests(const Footing& here) const;
   // What most have, and a node that has it. Of as many, the earliest juror's wins.
   std::pair<NodeId, Footing> find(const Question& question, const Footing& here, const Jurors& jurors,
@@ -38,7 +41,8 @@ class Jury {
     Footing footing;
   };
 
-  std::set<std::string> called_;  // Machines.
+  std::set<std::string> called_;                          // Machines.
+  std::vector<std::pair<Incarnation, Instant>> awaited_;  // Each until that time.
   std::map<std::string, Ballot> ballots_;
 };
 
