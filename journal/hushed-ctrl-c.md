@@ -74,6 +74,11 @@ Times are from the key, as the client's reader sees them. The limit is the bare 
 **The launch is 90 ms slower than at 9c80b441,** from the first trial on, so not for an earlier Ctrl-C's hush. In one trace, 47 ms passed between the job's record and its first line, in eight questions in sequence from its [jury](jury.md).
 Here a client nearly always enters by another machine, as a workstation does. Asking the jurors together is the next thing to try.
 
+## The second question for separate hosts
+
+Which change has made the launch and the Ctrl-C slower than at 9c80b441: the hush, its holding back of connections, the names of moves, or the jury? Or was it the hosts, since the builds ran minutes apart?
+One machine has no network, so this needs the 40 hosts again. Both farms will be up at once and take their trials in turn, and each job's number will choose its variant.
+
 ## Not built
 
 | | It would save | Why not |
