@@ -624,7 +624,7 @@ JobRecord JobService::open(const JobRecord& job, std::optional<Attacher> client,
   const Vproc* leader = node_.kernel().find(leader_of(job.id));
   INVARIANT(leader != nullptr, "a job's record is opened in a later turn than its first process began");
   return ledger_.open(job, client, [this, brief, owner = leader->job(), prepared = std::move(prepared)] {
-    scratch_.make(brief, owner, prepared);
+    scratch_.make(brief, owner, [this, id = brief.id, prepared] { scratch_.await_twins(id, prepared); });
   });
 }
 

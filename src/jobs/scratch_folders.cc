@@ -77,7 +77,9 @@ std::string ScratchFolders::choose_for_receipts(std::string_view otherwise) {
 void ScratchFolders::warn_of_twins(const Job& job, const std::string& host,
                                    const std::vector<std::string>& names) {
   if (names.empty() || root_.empty()) return;
-  const auto let_job_end = at_most_a_second(kernel_.expect_notice(job.id));
+  awaiting_twins_[job.id] = [] {};
+  const auto let_job_begin =
+      at_most_a_second([this, id = job.id] { awaiting_twins_.extract(id).mapped()(); });
   local::Look look;
   for (const std::string& name : names) look.things.push_back({Thing::Kind::file, name});
   const auto seen = [=, this, id = job.id](const OrErrno<local::Reply>& reply) {
@@ -87,9 +89,15 @@ void ScratchFolders::warn_of_twins(const Job& job, const std::string& host,
           id, {.text = fmt::format("{} and the farm each have a {}; the job sees the farm's", host, names[i]),
                .forbids_success = false});
     }
-    let_job_end();
+    let_job_begin();
   };
   files_.tend(job, std::move(look), lifetime_.guard(seen));
+}
+
+void ScratchFolders::await_twins(JobId job, std::function<void()> done) {
+  const auto look = awaiting_twins_.find(job);
+  if (look == awaiting_twins_.end()) return done();
+  look->second = std::move(done);
 }
 
 std::function<void()> ScratchFolders::at_most_a_second(std::function<void()> then) {

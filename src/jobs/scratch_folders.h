@@ -37,6 +37,9 @@ class ScratchFolders {
 
   // Tells a job that has just begun which of these names, its user's own on `host`, the farm's /tmp has too.
   void warn_of_twins(const Job& job, const std::string& host, const std::vector<std::string>& names);
+  // Until it has been told, for a second at most. Its start waits and not its end, since a job that may yet
+  // have a notice ends only by a round of all its nodes.
+  void await_twins(JobId job, std::function<void()> done);
 
   bool is_idle() const { return removals_.empty(); }
 
@@ -77,6 +80,7 @@ class ScratchFolders {
   std::map<JobId, std::uint64_t> inodes_;  // Of the folders that this node has made, and not begun to remove.
   std::map<JobId, Removal> removals_;
   std::map<JobId, Shortage> shortages_;
+  std::map<JobId, std::function<void()>> awaiting_twins_;  // What follows each look that is under way.
   std::map<std::uint64_t, std::optional<Timer>> deadlines_;
   std::uint64_t last_deadline_ = 0;
   ViewNumber listed_in_ = 0;  // When we last began to look for the jobs of dead nodes.
