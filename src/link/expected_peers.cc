@@ -15,15 +15,14 @@ constexpr Duration longest_handshake = 30s;
 ExpectedPeers::ExpectedPeers(Timers& timers, Hooks hooks)
     : timers_(timers), hooks_(std::move(hooks)), timer_(timers, [this] { connect_some(); }) {}
 
-void ExpectedPeers::add(const std::vector<std::pair<NodeId, Urgency>>& nodes) {
+void ExpectedPeers::add(const std::vector<NodeId>& nodes) {
   if (nodes.empty()) return;
-  for (const auto& [node, urgency] : nodes) {
+  for (const NodeId node : nodes) {
     if (hooks_.is_connected(node)) continue;
-    std::vector<NodeId>& waiting = urgency == Urgency::prompt ? prompt_ : lazy_;
-    std::erase(waiting, node);
-    waiting.push_back(node);
+    std::erase(waiting_, node);
+    waiting_.push_back(node);
   }
-  if (!prompt_.empty() || !lazy_.empty()) connect_some();
+  if (!waiting_.empty()) connect_some();
 }
 
 bool ExpectedPeers::is_over(const Handshake& handshake) const {
@@ -35,22 +34,14 @@ bool ExpectedPeers::is_over(const Handshake& handshake) const {
 void ExpectedPeers::connect_some() {
   if (hooks_.is_farm_slow()) return timer_.set_within(time_to_connect);
   std::erase_if(handshakes_, [this](const Handshake& handshake) { return is_over(handshake); });
-  connect_from(prompt_);
-  if (const Duration hushed = hooks_.hush_left(); hushed == 0s) {
-    connect_from(lazy_);
-  } else if (!lazy_.empty()) {
-    timer_.set_within(hushed);
-  }
-}
-
-void ExpectedPeers::connect_from(std::vector<NodeId>& waiting) {
-  for (; !waiting.empty() && handshakes_.size() < most_handshakes; waiting.pop_back()) {
-    const NodeId node = waiting.back();
+  for (; !waiting_.empty() && handshakes_.size() < most_handshakes; waiting_.pop_back()) {
+    const NodeId node = waiting_.back();
     if (hooks_.is_connected(node) || std::ranges::count(handshakes_, node, &Handshake::node) != 0) continue;
     hooks_.connect(node);
     handshakes_.push_back({node, timers_.now()});
   }
-  if (!waiting.empty()) timer_.set_within(std::max(shortest_pause, timers_.now() - handshakes_.back().began));
+  if (!waiting_.empty())
+    timer_.set_within(std::max(shortest_pause, timers_.now() - handshakes_.back().began));
 }
 
 }  // namespace vproc

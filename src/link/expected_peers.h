@@ -7,7 +7,6 @@
 
 #include "base/ids.h"
 #include "base/timers.h"
-#include "link/post.h"
 
 namespace vproc {
 
@@ -16,14 +15,13 @@ class ExpectedPeers {
   struct Hooks {
     std::function<bool(NodeId)> is_connected, reaches;  // As in LinkHooks.
     std::function<bool()> is_farm_slow;
-    std::function<Duration()> hush_left;  // As in Post.
     std::function<void(NodeId)> connect;
   };
 
   ExpectedPeers(Timers& timers, Hooks hooks);
 
-  // The latest are served first, since a Ctrl-C may follow a launch. Lazy ones wait for a hush to end.
-  void add(const std::vector<std::pair<NodeId, Urgency>>& nodes);
+  // The latest are served first, since a Ctrl-C may follow a launch.
+  void add(const std::vector<NodeId>& nodes);
 
  private:
   struct Handshake {
@@ -33,11 +31,10 @@ class ExpectedPeers {
 
   bool is_over(const Handshake& handshake) const;
   void connect_some();
-  void connect_from(std::vector<NodeId>& waiting);
 
   const Timers& timers_;
   Hooks hooks_;
-  std::vector<NodeId> prompt_, lazy_;
+  std::vector<NodeId> waiting_;
   std::vector<Handshake> handshakes_;
   Timer timer_;
 };

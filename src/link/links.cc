@@ -162,8 +162,8 @@ std::vector<Stall> Links::stalls(Instant now, Duration least) const {
 
 void Links::flush() {
   post_.flush([this](NodeId to, std::string batch) { enqueue(peer_at(to), std::move(batch)); });
-  std::vector<std::pair<NodeId, Urgency>> expected = post_.take_expected();
-  std::erase_if(expected, [this](const auto& entry) { return entry.first == roster_.here(); });
+  std::vector<NodeId> expected = post_.take_expected();
+  std::erase(expected, roster_.here());
   if (options_.grid.is_used(roster_))
     expected_.add(expected);  // Gateways add no crossing, and a corner does.
 }
@@ -248,7 +248,6 @@ void Links::pay_toll(Peer& peer, std::size_t bytes) {
   const std::size_t before = std::exchange(peer.toll, peer.toll + 1 + bytes / small_piece);
   if (before >= options_.worth_a_connection || peer.toll < options_.worth_a_connection) return;
   RARE("link: a busy pair connects");
-  if (post_.hush_left() != 0s && options_.grid.is_used(roster_)) return post_.expect(peer.who.node);
   connect_to(peer.who.node);
 }
 

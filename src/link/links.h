@@ -170,7 +170,7 @@ class Links {
 
   ExpectedPeers expected_{timers_,
                           {hooks_.is_connected, hooks_.reaches, [this] { return is_farm_slow(); },
-                           [this] { return post_.hush_left(); }, [this](NodeId node) { connect_to(node); }}};
+                           [this](NodeId node) { connect_to(node); }}};
 };
 
 }  // namespace vproc

@@ -10,14 +10,11 @@ constexpr Duration lazy_delay_of_large_farm = 150ms;
 // Lazy messages for this many peers begin a burst, such as the answers to a shot's exits. An older message's
 // timer must not send all of that while the user is still waiting.
 constexpr std::size_t start_of_burst = 8;
-// So that housekeeping and connections have their turn, however often Ctrl-C is pressed.
-constexpr Duration between_hushes = 150ms;
 
 }  // namespace
 
 Post::Post(Roster& roster, Timers& timers, std::function<bool()> must_pause)
     : roster_(roster),
-      timers_(timers),
       must_pause_(std::move(must_pause)),
       lazy_timer_(timers, [this] { hurry(); }),
       recorder_(timers) {
@@ -32,11 +29,9 @@ std::string& Post::outbox(NodeId to, Urgency urgency) {
   if (urgency == Urgency::prompt) {
     mark_due(to, box);
   } else if (box.batch.empty()) {
-    const bool is_large = is_farm_large();
-    const Duration hushed = hush_left();
-    const Duration delay = is_large ? std::max(lazy_delay_of_large_farm, hushed) : lazy_delay;
-    if (is_large && hushed == 0s && waiting_.size() == start_of_burst &&
-        lazy_timer_.remaining() < delay - lazy_delay)
+    const bool is_large = roster_.view().members.size() > Machines::most_in_mesh;
+    const Duration delay = is_large ? lazy_delay_of_large_farm : lazy_delay;
+    if (is_large && waiting_.size() == start_of_burst && lazy_timer_.remaining() < delay - lazy_delay)
       hurry();
     waiting_.push_back(to);
     lazy_timer_.set_within(delay);
@@ -55,16 +50,6 @@ void Post::hurry() {
   for (const NodeId to : std::exchange(waiting_, {})) {
     if (const auto box = outboxes_.find(to); box != outboxes_.end()) mark_due(to, box->second);
   }
-}
-
-void Post::hush() {
-  if (!is_farm_large() || (hushed_until_ && timers_.now() < *hushed_until_ + between_hushes)) return;
-  hushed_until_ = timers_.now() + hush_span;
-  if (lazy_timer_.is_set()) lazy_timer_.set(hush_span);
-}
-
-Duration Post::hush_left() const {
-  return hushed_until_ ? std::max<Duration>(*hushed_until_ - timers_.now(), 0s) : 0s;
 }
 
 void Post::mark_due(NodeId to, Outbox& box) {

@@ -41,7 +41,6 @@ enum class Urgency : std::uint8_t {
 class Post {
  public:
   static constexpr Duration lazy_delay = 40ms;
-  static constexpr Duration hush_span = 250ms;  // No longer than Links delays an acknowledgement.
   using Transmit = std::function<void(NodeId to, std::string batch)>;
 
   // `must_pause` is asked between the messages of a batch: see `is_paused`.
@@ -108,14 +107,9 @@ class Post {
   void resume();
   // Makes what is waiting lazily leave at the end of this turn.
   void hurry();
-  // A user is waiting for a Ctrl-C, whose housekeeping is several times its own packets on a large farm. So
-  // there lazy messages and lazy connections wait for `hush_span`. Further calls do not prolong that.
-  void hush();
-  Duration hush_left() const;
-  bool is_farm_large() const { return roster_.view().members.size() > Machines::most_in_mesh; }
-  // A user will be waiting for messages to or from that node, so it is worth a connection.
-  void expect(NodeId node, Urgency urgency = Urgency::lazy) { expected_.emplace_back(node, urgency); }
-  std::vector<std::pair<NodeId, Urgency>> take_expected() { return std::exchange(expected_, {}); }
+  // A user will soon be waiting for messages to or from that node, so it is worth a connection.
+  void expect(NodeId node) { expected_.push_back(node); }
+  std::vector<NodeId> take_expected() { return std::exchange(expected_, {}); }
   // Hands over every batch that is due.
   void flush(const Transmit& transmit);
 
@@ -137,16 +131,13 @@ class Post {
   void mark_due(NodeId to, Outbox& box);
 
   Roster& roster_;
-  const Timers& timers_;
   std::function<bool()> must_pause_;
   const NodeSet* unacknowledged_ = nullptr;
   std::function<bool()> is_obstructed_;
   std::list<Unfinished> unfinished_;
   absl::flat_hash_map<std::uint16_t, Handler> handlers_;
   absl::flat_hash_map<NodeId, Outbox> outboxes_;
-  std::vector<NodeId> due_, waiting_;
-  std::vector<std::pair<NodeId, Urgency>> expected_;
-  std::optional<Instant> hushed_until_;
+  std::vector<NodeId> due_, waiting_, expected_;
   std::string local_;
   Timer lazy_timer_;
   Recorder recorder_;

@@ -105,13 +105,7 @@ TEST_F(ShotCrossings, AreElevenWithOneMoreForMovedWorkersAndTwoForAMovedRoot) {
 
 class ShotCrossingsOnGrid : public ShotCrossings {
  protected:
-  ShotCrossingsOnGrid() : ShotCrossings(1, 4ms) {}
-
-  void slow_down(Duration each_way) {
-    sim::Weather weather = cluster.network().weather();
-    weather.between_machines = each_way;
-    cluster.network().set_weather(weather);
-  }
+  ShotCrossingsOnGrid() : ShotCrossings(1, 4ms) {}  // So a Ctrl-C is over before lazy messages leave.
 };
 
 TEST_F(ShotCrossingsOnGrid, AreTwelveOrEightFromANodesOwnMachineWithFewPackets) {
@@ -124,16 +118,9 @@ TEST_F(ShotCrossingsOnGrid, AreTwelveOrEightFromANodesOwnMachineWithFewPackets) 
   EXPECT_LE(crossings_of_a_ctrl_c(0, true), 14);
   has_own_node = true;
   EXPECT_LE(crossings_of_a_ctrl_c(0, false), 8);
-
-  RoamingClient& client = launch();
-  slow_down(28ms);
-  packets = 0;
-  client.press_ctrl_c();
-  EXPECT_EQ(client.await_end(10s), Status::exited(130));
-  EXPECT_LT(packets, 1500) << "on a slow network";
 }
 
-TEST_F(ShotCrossingsOnGrid, OnlyASilentRelayIsGoneRoundAndThatBeforeAnswersAreDue) {
+TEST_F(ShotCrossingsOnGrid, OnlyASilentRelayIsGoneRound) {
   constexpr int row = 32;
   NodeId sender = no_node;
   std::set<NodeId> visited_round;

@@ -36,37 +36,5 @@ TEST_F(PostOnLargeFarm, AnOlderLazyMessageDoesNotHurryABurst) {
   EXPECT_EQ(reached.size(), nodes - 1U);
 }
 
-TEST_F(PostOnLargeFarm, AHushHoldsOnlyLazyMessagesAndCannotBeProlonged) {
-  station.post.send(NodeId{2}, Note{"older"}, Urgency::lazy);
-  run_until(100ms);
-  station.post.hush();
-  station.post.send(NodeId{3}, Note{"prompt"});
-  for (std::uint16_t number = 4; number <= nodes; ++number)
-    station.post.send(NodeId{number}, Note{"burst"}, Urgency::lazy);
-  for (Duration time = 100ms; time < 350ms; time += 10ms) {
-    run_until(time);
-    station.post.hush();
-    ASSERT_EQ(reached, std::set{NodeId{3}});
-  }
-  run_until(350ms);
-  EXPECT_EQ(reached.size(), nodes - 1U);
-  station.post.hush();
-  EXPECT_EQ(station.post.hush_left(), 0s);
-}
-
-TEST_F(PostOnLargeFarm, OnlyPromptConnectionsAreMadeDuringAHush) {
-  std::vector<NodeId> dialed;
-  const auto never = [](NodeId) { return false; };
-  ExpectedPeers peers(station.timers,
-                      {never, never, [] { return false; }, [&] { return station.post.hush_left(); },
-                       [&](NodeId node) { dialed.push_back(node); }});
-  station.post.hush();
-  peers.add({{NodeId{2}, Urgency::lazy}, {NodeId{3}, Urgency::prompt}});
-  run_until(Post::hush_span - 1ms);
-  EXPECT_EQ(dialed, std::vector{NodeId{3}});
-  run_until(Post::hush_span);
-  EXPECT_EQ(dialed, (std::vector{NodeId{3}, NodeId{2}}));
-}
-
 }  // namespace
 }  // namespace vproc

@@ -152,10 +152,9 @@ void ActiveWaves::activate(const Wave& wave, Incarnation teller) {
 // The job's last line will pass between the client's node and the leader's, and its status through the
 // coordinators. Connections that are missing can be made while the other processes end.
 void ActiveWaves::prepare_for_end(const Wave& interrupt) {
-  post_.hush();
   if (interrupt.started_on != roster_.self() && residents_.find(interrupt.scope.id) == nullptr) return;
-  post_.expect(interrupt.started_on.node, Urgency::prompt);
-  for (const NodeId coordinator : roster_.view().coordinators) post_.expect(coordinator, Urgency::prompt);
+  post_.expect(interrupt.started_on.node);
+  for (const NodeId coordinator : roster_.view().coordinators) post_.expect(coordinator);
 }
 
 void ActiveWaves::apply(Active& active) {

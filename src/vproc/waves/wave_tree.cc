@@ -6,8 +6,7 @@
 namespace vproc {
 namespace {
 
-// Of an answer that is not urgent. It must still come before its relay is thought slow. On a large farm only
-// the relay speaks by then, and the answers wait for the hush to end.
+// Of an answer that is not urgent. It must still come before its relay is thought slow.
 constexpr Duration answer_delay = 70ms;
 // A relay passes so many rows on without waiting for more, since each message is handled in one step.
 constexpr std::size_t rows_worth_a_message = 4096;
@@ -66,10 +65,10 @@ WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const Kerne
     in_flight_.await(awaited, [this, from, visit] {
       if (visit.urgency == Urgency::prompt || from == roster_.self()) return answer(from, visit);
       to_answer_later_.emplace_back(from, visit);
-      answer_timer_.set_within(is_hushed(visit) ? Post::hush_span : answer_delay);
+      answer_timer_.set_within(answer_delay);
     });
   });
-  post.on<Visited>([this](Incarnation from, Visited&& reply) { on(from, std::move(reply)); });
+  post.on<Visited>([this](Incarnation, Visited&& reply) { on(std::move(reply)); });
 }
 
 WaveTree::Pass& WaveTree::open(Visit visit, const NodeSet& targets, Progress progress) {
@@ -97,7 +96,6 @@ WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& ta
   }
   if (!pass.relays.empty()) {
     pass.few_relays = std::max(always_few_relays, pass.relays.size() / 8);
-    if (is_hushed(visit)) pass.answers_due = timers_.now() + Post::hush_span + reroute_after / 2;
     pass.timer = std::make_unique<Timer>(timers_, [this, token = visit.token, reroute_after] {
       go_round_relays(passes_.at(token), reroute_after);
     });
@@ -112,14 +110,10 @@ WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& ta
 void WaveTree::go_round_relays(Pass& pass, Duration again_after) {
   std::erase_if(pass.relays,
                 [&](const auto& branch) { return (pass.pending & set_of(branch.second)).none(); });
-  const bool are_answers_due = timers_.now() >= pass.answers_due;
-  const auto is_unheard = [&](const auto& branch) {
-    const NodeId relay = branch.first.node;
-    return are_answers_due ? !post_.has_all_arrived(relay) : !pass.passed_on.test(number_of(relay));
-  };
+  const auto is_unheard = [&](const auto& branch) { return !post_.has_all_arrived(branch.first.node); };
   const bool is_obstructed = post_.is_obstructed();
   const bool is_patient = pass.visit.listing.has_value();
-  const bool are_few_late = are_answers_due && pass.relays.size() <= pass.few_relays;
+  const bool are_few_late = pass.relays.size() <= pass.few_relays;
   const bool are_few_unheard =
       std::cmp_less_equal(std::ranges::count_if(pass.relays, is_unheard), pass.few_relays);
   std::erase_if(pass.relays, [&](const auto& branch) {
@@ -155,12 +149,6 @@ void WaveTree::relay(Incarnation asker, const Visit& visit) {
     post_.send(asker, Visited{asked->token, nodes_in(answered), std::exchange(*found, {})}, Urgency::prompt,
                active_waves_.bearing_of(asked->wave));
   };
-  if (is_hushed(visit)) {
-    pass.timer = std::make_unique<Timer>(timers_, [this, asker, token = visit.token] {
-      post_.send(asker, Visited{token}, Urgency::prompt, Bearing::none());
-    });
-    pass.timer->set(answer_delay);
-  }
   visit_directly(pass, pass.pending);
   excuse(pass, ~roster_.up());
 }
@@ -182,11 +170,10 @@ void WaveTree::answer_the_unhurried() {
   for (const auto& [asker, visit] : std::exchange(to_answer_later_, {})) answer(asker, visit);
 }
 
-void WaveTree::on(Incarnation from, Visited&& reply) {
+void WaveTree::on(Visited&& reply) {
   const auto found = passes_.find(reply.token);
   if (found == passes_.end()) return;
   Pass& pass = found->second;
-  pass.passed_on.set(number_of(from.node));
   pass.pending &= ~set_of(reply.nodes);
   const bool complete = pass.pending.none();
   // The callback is copied, since it may start or cancel passes.

@@ -66,16 +66,12 @@ class WaveTree {
     Visit visit;
     NodeSet pending;
     Progress progress;
-    std::unique_ptr<Timer> timer;  // To go round relays, or at a relay to say that it has done its part.
+    std::unique_ptr<Timer> timer;  // To go round relays.
     std::vector<std::pair<Incarnation, std::vector<NodeId>>>
         relays;  // That it has not gone round, with their nodes.
     std::size_t few_relays = 0;
-    // While the nodes hold their answers back, a relay says by itself that it has passed the visit on.
-    Instant answers_due{};
-    NodeSet passed_on;
   };
 
-  bool is_hushed(const Visit& visit) const { return visit.urgency == Urgency::lazy && post_.is_farm_large(); }
   Pass& open(Visit visit, const NodeSet& targets, Progress progress);
   void excuse(const Pass& pass, const NodeSet& dead);
   void go_round_relays(Pass& pass, Duration again_after);
@@ -84,7 +80,7 @@ class WaveTree {
   void relay(Incarnation asker, const Visit& visit);
   void answer(Incarnation asker, const Visit& visit);
   void answer_the_unhurried();
-  void on(Incarnation from, Visited&& reply);
+  void on(Visited&& reply);
 
   const Roster& roster_;
   Timers& timers_;
