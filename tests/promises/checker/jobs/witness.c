@@ -207,6 +207,7 @@ static void reap_all(void) {
 }
 
 static void run_reap(char** unused) {
+  say("reaping");
   reap_all();
   leave(0);
 }

@@ -8,7 +8,7 @@ def steps_of(story, step):
 
 @judge(195)
 def needs_follow_tags(story, findings):
-    """A tag goes with a machine that is forgotten, and a transient one may be so by itself."""
+    """A tag goes with a machine that is forgotten, and a transient one may be so by itself. One that takes no work meets no need."""
     for call in steps_of(story, "tagged") + steps_of(story, "untagged"):
         node, ran_on = call.facts["node"], [text for _, text in call.out]
         evidence = f"{call} gave {call.status} and {ran_on}, for node {node}. {call.complaints}. " + story.describe_faults(call.start, call.end)
@@ -17,7 +17,7 @@ def needs_follow_tags(story, findings):
             findings.expect(195, not ran_on and (is_refused or story.faults_in(call.start, call.end)), evidence)
             continue
         faults = story.faults_in(call.start - 30, call.end)
-        may_be_gone = any(fault.kind in ("forgotten", "transient") and node in fault.of("out") for fault in faults)
+        may_be_gone = any(fault.kind in ("forgotten", "transient", "no work") and node in fault.of("out") for fault in faults)
         findings.expect(195, set(ran_on) <= {str(node)} and (ran_on or call.status != 0) and (may_be_gone or not is_refused), evidence)
 
 
