@@ -5,7 +5,7 @@ Two frames ran under a count of one. The simulated test of kept frames found tha
 **Cause.** A storm of loss held a frame's lien up for a second on its way to the matcher. Meanwhile the frame's node restarted, and the matcher gave its seat away.
 The need's node told the host that the frame was under a lien, and so it went on. The matcher's refusal came 0.2 s later, when the frame had an attempt and could no longer be forsaken.
 
-**Fix.** A host no longer takes anybody's word for a lien. It checks every frame that has counts against the matcher's books, as it did those of heirs. `AwaitFrame::has_lien` is now unread, and can go when the wire next changes.
+**Fix.** A host no longer takes anybody's word for a lien. It checks every frame that has counts against the matcher's books, as it did those of heirs.
 
 | Option | Why not |
 |---|---|

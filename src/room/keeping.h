@@ -47,7 +47,6 @@ struct AwaitFrame {
   static constexpr std::string_view name = "AwaitFrame";
   HoldId hold;
   Claimant claimant;
-  bool has_lien = false;  // Since the frame last ran. No host relies on it: journal/bugs/chance-8002.md.
 };
 
 struct FrameFound {

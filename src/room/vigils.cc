@@ -129,7 +129,7 @@ void Vigils::follow_host(Vigil& vigil) {
 void Vigils::tell_host(const Vigil& vigil) {
   if (vigil.is_forsaken)
     return post_.send(vigil.host, ForsakeFrame{vigil.hold, vigil.claimant, vigil.is_left_to_heir});
-  post_.send(vigil.host, AwaitFrame{vigil.hold, vigil.claimant, !vigil.is_inherited});
+  post_.send(vigil.host, AwaitFrame{vigil.hold, vigil.claimant});
 }
 
 void Vigils::forsake(Pid need, std::string_view why) {
