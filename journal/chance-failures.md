@@ -196,3 +196,35 @@ On busy cores it counted 4 to 12 nodes in 24 runs, and over 10 in two, whose sho
 
 We had the suites log both sides of each comparison, and each wait that used over a fifth of its limit. One bound was near: `e2e_memory` measured 1,896 KiB of its 2,048, and failed once in 24 further runs.
 [The listing now leaves less](coordinator-memory.md#and-again-until-the-test-failed-by-chance), and the test is unchanged. The next field in a job's record should go in a `Box`.
+
+## New seeds in every run
+
+`make test` draws new seeds for 30 simulated tests of membership, room, frames, the ledger and steering, for `sim.random` and `sim.job_control`, and for five files of scenarios. So a rare bug fails it by chance.
+To fix those seeds would hide such bugs, so we kept them, and ran more. One run's worth takes about 400 s of processor time.
+
+| Tests | Seeds, as a multiple of one run's | Failures |
+|---|--:|---|
+| `sim.random`, `sim.job_control` | 1.7 | None |
+| The scenarios | 5 to 7 | None |
+| `RoomUnderFaults`, and membership's random faults | 8 | None |
+| A forgotten daemon | 1,800 | 2 of about 6,500 seeds, and none of 25,000 once mended: [chance-8001](bugs/chance-8001.md) |
+| Kept frames and their licences | 215 | 2 of 17,000 seeds, and none of 25,000 once mended: [chance-8002](bugs/chance-8002.md) |
+| The other 26 | 13 or more | None |
+
+Both were the product's bugs, and together would have failed about one run in 35. The first three rows are too few to show a failure in one run of ten.
+
+The models and the other simulated tests have fixed seeds. So have the fuzzers, which we did not run again. `agent`, `net` and `daemon` use real clocks, and each passed 15 of 15 on overloaded cores.
+
+`Locks.HoldAndPassOnWhileNodesKeepFailing` fails on seeds 270 and 388, which `make test` does not use. Even seeds lose 2% of packets. In these two, lost heartbeats cost a coordinator its seat before the first claim.
+The registrars then await a muster, which awaits a silent node's verdict, and the test allows 2 s. With 21 s for those first claims both seeds pass, so no lock is given twice. We left the test as it is.
+
+## Cases that passed only if they were quick
+
+We ran the tier `results` on five overloaded cores, and two of its 1,002 trials failed.
+
+| Case | Cause | Change |
+|---|---|---|
+| `open-temporary-file-shows-what-a-frame-wrote`: 3 of 5 | It mounted an empty folder over a running farm's `scratch`. The nodes rightly stop taking work, so it passed only if its job began first. With a pause of 2 s it always failed | The script's `TMPDIR` is on that mount, and `scratch` is elsewhere. It passed 24 of 24, and fails if the mount is not refreshed |
+| `removed-folder-is-not-its-successor` | `ls` saw the stand-in folder that the start of its own pipeline's `grep` makes for a moment: 21 of 4,000 listings | It lists first: none of 4,000. It still finds a stand-in that is left |
+
+To find more like the first, we ran the tier again at two cases to a core, with a pause of 1.2 s before each of a case's first four commands, and of 0.8 s after one in the background. None of 1,006 trials failed.

@@ -77,3 +77,24 @@ By reading, the mend of [room-72](bugs/room-72.md) took a need that its node had
 
 `make test` gives three simulated tests of room new seeds, so a rare bug fails it by chance. One such failure was [room-708](bugs/room-708.md). Some thousands more seeds found the three of [room-709](bugs/room-709.md).
 After their mends, at dfb30f1c, 12,001 seeds of `EndingsUnderFaults`, 4,000 of `RoomUnderFaults` and 1,200 of `ParkingUnderFaults` passed.
+
+## The sanitizers for version 0.4.0
+
+We ran the parts of `make test-sanitized` side by side, on five cores that also ran cases and simulations. The source was from before this version's last mends. **There was no report.**
+The build took 4 minutes on 32 cores (89 minutes of processor time) and 13 GB.
+
+| Run | Result |
+|---|---|
+| 14 of the 19 unit programs, whole | All passed |
+| `client`, `membership`, `room`, `streams` and `ties`, with a process for each test | All 541 passed, in 61 minutes of processor time |
+| `client` in one process | **Stopped unfinished** after 20 minutes of processor time, where its tests took 12 apart. One sample found it in ASan's table of stacks, which only grows. That is our guess at the cause |
+| The 61 files of real clusters and real programs, three at once | 55 passed, in 45 minutes. `e2e_memory` skips itself |
+
+| Failure | Cause | Afterwards |
+|---|---|---|
+| `e2e_gateways`: 11 nodes were called, and 10 are allowed | It [counted connections from the farm's start](chance-failures.md#connections-that-the-farms-start-had-left) | Its replacement passed twice |
+| `e2e_package`: no end in 900 s | The stripped programs have 1.2 GB, and it had reached the Debian package | That package is now not compressed. Its five tests passed in 415 s, with 155 s of processor time |
+| `native_moves`: no end in 900 s | Slowness. Its first 19 tests had passed | The other 12 passed, in 400 s in all |
+| `native_output`: a write was cut in two | Our mistake: the test was newer than the build, which lacked its mend | Not run again |
+| `e2e_streams`: a job of about a second ended before any of its processes had been moved | Probably slowness: `vp --version` alone took 0.5 s, and a move needs two commands | It passed twice on quieter cores |
+| `native_copying`, in `test_all_at_once_as_another_user`: "its agent was lost: it was killed, or crashed" | **Unknown.** There was no report, though that user's processes can write one. We found no fault or kill for memory in the kernel's log | It passed 6 of 6 |
