@@ -207,11 +207,11 @@ To fix those seeds would hide such bugs, so we kept them, and ran more. One run'
 | `sim.random`, `sim.job_control` | 1.7 | None |
 | The scenarios | 5 to 7 | None |
 | `RoomUnderFaults`, and membership's random faults | 8 | None |
-| A forgotten daemon | 1,800 | 2 of about 6,500 seeds, and none of 25,000 once mended: [chance-8001](bugs/chance-8001.md) |
-| Kept frames and their licences | 215 | 2 of 17,000 seeds, and none of 25,000 once mended: [chance-8002](bugs/chance-8002.md) |
+| A forgotten daemon | 1,400 | 2 of about 3,500 seeds, and none of 25,000 once mended: [chance-8001](bugs/chance-8001.md) |
+| Kept frames and their licences | 200 | 2 of about 15,000 seeds, and none of 25,000 once mended: [chance-8002](bugs/chance-8002.md) |
 | The other 26 | 13 or more | None |
 
-Both were the product's bugs, and together would have failed about one run in 35. The first three rows are too few to show a failure in one run of ten.
+Both were the product's bugs, and together would have failed about one run in 27. The first three rows are too few to show a failure in one run of ten.
 
 The models and the other simulated tests have fixed seeds. So have the fuzzers, which we did not run again. `agent`, `net` and `daemon` use real clocks, and each passed 15 of 15 on overloaded cores.
 
@@ -224,7 +224,7 @@ We ran the tier `results` on five overloaded cores, and two of its 1,002 trials 
 
 | Case | Cause | Change |
 |---|---|---|
-| `open-temporary-file-shows-what-a-frame-wrote`: 3 of 5 | It mounted an empty folder over a running farm's `scratch`. The nodes rightly stop taking work, so it passed only if its job began first. With a pause of 2 s it always failed | The script's `TMPDIR` is on that mount, and `scratch` is elsewhere. It passed 24 of 24, and fails if the mount is not refreshed |
+| `open-temporary-file-shows-what-a-frame-wrote`: 3 of 4 | It mounted an empty folder over a running farm's `scratch`. The nodes rightly stop taking work, so it passed only if its job began first. With a pause of 2 s it always failed | The script's `TMPDIR` is on that mount, and `scratch` is elsewhere. It passed 24 of 24, and fails if the mount is not refreshed |
 | `removed-folder-is-not-its-successor` | `ls` saw the stand-in folder that the start of its own pipeline's `grep` makes for a moment: 21 of 4,000 listings | It lists first: none of 4,000. It still finds a stand-in that is left |
 
 To find more like the first, we ran the tier again at two cases to a core, with a pause of 1.2 s before each of a case's first four commands, and of 0.8 s after one in the background. None of 1,006 trials failed.

@@ -1,6 +1,6 @@
 # chance-8001: a forgotten daemon joined again under its old number
 
-A stalled daemon was declared dead, forgotten, and woken at once. It was admitted, though its claim to the number was void. The simulated test of this failed for 2 seeds of about 6,500.
+A stalled daemon was declared dead, forgotten, and woken at once. It was admitted, though its claim to the number was void. The simulated test of this failed for 2 seeds of about 3,500.
 No answer was wrong, since nobody is admitted under the number of a living node. But `vp forget` was undone.
 
 **Cause.** A coordinator refuses an application from before the last change to a dead node's record, but it looked only when the application came.

@@ -1,6 +1,6 @@
 # chance-8002: a kept frame went on with a licence that another had been given
 
-Two frames ran under a count of one. The simulated test of kept frames found that for 2 seeds of about 17,000, so it would have failed about one `make test` in 40.
+Two frames ran under a count of one. The simulated test of kept frames found that for 2 seeds of about 15,000, so it would have failed about one `make test` in 40.
 
 **Cause.** A storm of loss held a frame's lien up for a second on its way to the matcher. Meanwhile the frame's node restarted, and the matcher gave its seat away.
 The need's node told the host that the frame was under a lien, and so it went on. The matcher's refusal came 0.2 s later, when the frame had an attempt and could no longer be forsaken.
