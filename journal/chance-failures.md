@@ -159,7 +159,7 @@ The wait is gone from the test.
 
 In one run of the fault tier, `twenty-thousand-queued-frames-may-each-have-a-log` queued only 8,032 in its 25 s, and the trap of `vanished-client-hangs-up-its-job` made no file within its grace of 2 s.
 Both make files on the disk, where other programs were then removing gigabytes. That is our guess, and we have no measurement of it.
-The first took 14.7 s just afterwards, beside 14.5 s for the build before. The second passed 16 runs, and its trap ran in all of 360 hang-ups. We also read the path by which a child's exit could have overtaken its parent's SIGHUP, and found no hole.
+The first took 14.7 s just afterwards, beside 14.5 s for the build before. The second passed 16 runs, and its trap ran in all of 360 hang-ups. We also read the path by which a child's exit could have overtaken its parent's SIGHUP, and found no hole. [The lock on mounts](#traps-that-waited-for-the-lock-on-mounts) is a likelier cause than the disk.
 
 ## A worker that was the first process
 
@@ -167,7 +167,7 @@ The first took 14.7 s just afterwards, beside 14.5 s for the build before. The s
 The trace showed the job's status leaving from node 16, and not from its origin: the 500 were drawn from all the job's processes, and had included its first. The test itself allows 14 for that. It now draws only workers.
 
 The control of `need-with-local-tmp-has-its-own-folder` once asked to move a bash script just as its `sleep` was between `fork` and `exec`. The two then share the script's offset, and the move was refused, as the manual says.
-The frame now has no script open. To let such a program run on for a moment and ask again, as for a file in `/proc`, would spare users that refusal, and has not been tried.
+The frame now has no script open, and such a move [now waits](bugs/chance-8101.md). Of 400 moves of bash scripts that kept forking, 5 were refused before, and none of 1,200 since.
 
 ## A torn line on a flooded terminal
 
@@ -228,3 +228,52 @@ We ran the tier `results` on five overloaded cores, and two of its 1,002 trials 
 | `removed-folder-is-not-its-successor` | `ls` saw the stand-in folder that the start of its own pipeline's `grep` makes for a moment: 21 of 4,000 listings | It lists first: none of 4,000. It still finds a stand-in that is left |
 
 To find more like the first, we ran the tier again at two cases to a core, with a pause of 1.2 s before each of a case's first four commands, and of 0.8 s after one in the background. None of 1,006 trials failed.
+
+## The fault tier on crowded cores
+
+We made 3,727 runs, of about 1,000 of the tier's cases and their controls, mostly 16 to 22 at a time on seven cores of a busy machine. `--own-cores` would run three there. Those that load a neighbour or run alone were left out.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `job-is-hung-up-when-a-client-without-a-node-is-killed` and `stopped-client-keeps-its-job-through-resets-until-it-is-killed`, once each | [The lock on mounts](#traps-that-waited-for-the-lock-on-mounts), by the measurements below | None in the cases |
+| `retried-needs-of-a-makefile-outlive-a-machine`, once: 15 of 18 frames | It gave the recipes' shells 2 s to [come back](#wrappers-that-had-not-come-back) | It waits for them, for 20 s at most. So it no longer shows the 2 s |
+| `ctrl-c-on-a-long-queue-takes-time-in-proportion`, once: 4.3 s of 4 | Starvation: the whole case took 19 s and not 7. With less crowding Ctrl-C takes 1.5 s | None |
+| Two cases that upgrade a farm under kept frames: "the node's answer was damaged" | Our copy of the binaries mixed two builds whose messages differ. With one build they passed 9 of 9 | None |
+
+These had each failed earlier, and were run by themselves.
+
+| Case | Cause | Change |
+|---|---|---|
+| `running-programs-heed-mounts-that-come-and-go` | Any mount on the machine spoils a cached lookup | [chance-8100](bugs/chance-8100.md) |
+| `finished-frames-keep-their-figures-when-their-node-dies-later` | A sum of fractions, in another order | [chance-8102](bugs/chance-8102.md) |
+| `farm-with-thousands-of-tagged-nodes-on-record-reports-deaths` | Its script began on any of four nodes, and it kills one of them | The script begins on node 1 |
+| `many-jobs-do-not-make-a-view-stop-the-farm` | Unknown, and only read. It compares times within 50 ms, so it needs quiet cores. It is not in `.ci/run` | None |
+
+An open bug's case that passes by chance does not fail a run. One that fails in its set-up does, and so does its control. Neither a pass nor such a failure came in 120 runs of open cases.
+
+**Margins.** Thirty-nine cases used over 60% of a limit at least once. Most of them wait on purpose, for a timer. These do not, or have little to spare.
+
+| Case | Used | Why |
+|---|---|---|
+| `node-whose-work-hangs-is-reported-in-time` | 8.6 to 9.5 s of 10, in 48 runs | The product's own 5 s and 4 s. A stall of half a second at the wrong time could fail it |
+| Four that restore the store and reboot a member | 4 s or 10 to 11 s, of 15 | In the two logs that we read, etcd loses a new member's first proposal, and makes it again after 7 s |
+| `kept-frame-gives-no-wrong-answer-about-files` | 45 to 104 s, where the sandbox counts 90 by its own sleeps | Crowding |
+| `jobs-that-end-as-etcds-leader-fails-are-not-put-down-to-node-failure` | 119 and 189 s of 200 | Crowding: it runs 1,300 jobs |
+| `queued-jobs-outlive-drains-and-a-lost-machine-among-unlike-ones` | Up to 38 s of 50 | Crowding |
+
+## Traps that waited for the lock on mounts
+
+Three cases see a hang-up by a file that the job's trap makes, within the grace of 2 s. With a long grace, on crowded cores, the file came after all of about 500 hang-ups. Only its time varied.
+
+| The trap | Hang-ups | Time to the file |
+|---|--:|---|
+| `echo >file`, in a job from a workstation | 120 | 0.23 to 1.15 s, and 0.62 in the median |
+| `touch`, after the submitting machine's daemon has died | 150 | 0.02 to 3.3 s, and 0.4 in the median |
+
+Even the first has to start three agents: the job has none while it waits, and two other machines are asked about the file. We sampled the blocked threads meanwhile.
+Of 953 samples, 951 were in calls that take the kernel's lock on mounts, and one was at the disk. That lock is the whole machine's, so a case that starts agents on overloaded cores holds up those on all others.
+This is the likely cause of the failure of `vanished-client-hangs-up-its-job` in a full run. That failure left no stack, so it is not proven.
+
+- An agent read its mounts again for each stocktaking and each question about a folder. It now uses the list that it keeps: 4 readings on two such machines for a short job, and not 18. We did not time that by itself. The spawner's calls remain.
+- `vanished-client-hangs-up-its-job` now runs alone, with the same limits. That adds over two minutes to a run, and it no longer shows the 2 s beside other cases.
+- A grace of 10 s for all three was tried and taken back. It would pass a trap that vproc itself held up.
