@@ -3,10 +3,13 @@
 #include "native/trace/tracee.h"
 
 #include <gtest/gtest.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <bit>
 
+#include "native/move/thread_image.h"
 #include "native/trace/tracer.h"
 
 namespace vproc::native {
@@ -50,6 +53,23 @@ TEST_F(TraceeTest, ItKnowsOfItsEndBeforeThatIsReported) {
   const Tracee tracee(tracer_, group_, child, [&](const Stop&) { was_reaped = tracee.is_reaped(); });
   while (!was_reaped && loop_.run_one_for(30s) > 0) tracer_.dispatch();
   EXPECT_EQ(was_reaped, true);
+}
+
+TEST_F(TraceeTest, ARestartThatWeDidNotSeeBeginIsNotMadeAgainAsAnEarlierCall) {
+  const Tracee tracee(tracer_, group_, getpid(), [](const Stop&) {});
+  const auto after_move = [&](std::uint64_t first, std::uint64_t second) {
+    ThreadImage image;
+    image.progress = {.restartable = SYS_clock_nanosleep, .restartables_arguments = {CLOCK_MONOTONIC, 0}};
+    Registers& registers = image.registers.value;
+    registers.set_call(SYS_restart_syscall);
+    registers.set_result(restart_where_left);
+    registers.set_arg(0, first);
+    registers.set_arg(1, second);
+    make_call_restartable(tracee, image);
+    return std::pair(registers.call(), registers.result());
+  };
+  EXPECT_EQ(after_move(CLOCK_MONOTONIC, 0), std::pair(long{SYS_clock_nanosleep}, restart_unless_handled));
+  EXPECT_EQ(after_move(0x7000, FUTEX_WAIT_BITSET_PRIVATE), std::pair(Registers::no_call, long{-EINTR}));
 }
 
 }  // namespace

@@ -62,7 +62,8 @@ void make_call_restartable(const Tracee& tracee, ThreadImage& image) {
   } else if (registers.call() < 0 || registers.result() != restart_where_left) {
     return;
   }
-  const long call = progress.restartable;
+  const bool is_known = progress.restartables_arguments == std::pair(registers.arg(0), registers.arg(1));
+  const long call = is_known ? progress.restartable : Registers::no_call;
   registers.set_call(call);
   registers.set_result(call == Registers::no_call ? -EINTR : restart_unless_handled);
   // We cannot know what is left of its timeout. But any such wait may end early, and its caller can.

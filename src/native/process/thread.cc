@@ -297,6 +297,7 @@ bool Thread::needs_calls_mask(const Registers& registers) const {
 void Thread::note_restartable(const Registers& registers) {
   if (registers.result() == restart_where_left && registers.call() != SYS_restart_syscall) {
     progress.restartable = registers.call();
+    progress.restartables_arguments = {registers.arg(0), registers.arg(1)};
   }
 }
 

@@ -14,11 +14,13 @@ class Proxy;
 // What a thread's current call needs if it is to carry on, rather than start afresh. It travels in a move.
 struct CallProgress {
   long restartable = Registers::no_call;  // The call that restart_syscall stands for.
-  Duration wakes_at{};                    // Of the last relative sleep or timeout, on CLOCK_MONOTONIC.
-  std::uint64_t written = 0;              // Or received, by a call that a stop cut short.
-  std::uint64_t control_room = 0;         // That the last recvmsg was given. The kernel overwrites it.
-  Claimed claimed;            // By a long read that is wound back. No other reader will get that range.
-  bool has_deadline = false;  // The call that is to be made again gives up at `wakes_at`.
+  // Its first two. The kernel may restart a later call with no stop, if another thread takes the signal.
+  std::pair<std::uint64_t, std::uint64_t> restartables_arguments;
+  Duration wakes_at{};             // Of the last relative sleep or timeout, on CLOCK_MONOTONIC.
+  std::uint64_t written = 0;       // Or received, by a call that a stop cut short.
+  std::uint64_t control_room = 0;  // That the last recvmsg was given. The kernel overwrites it.
+  Claimed claimed;                 // By a long read that is wound back. No other reader will get that range.
+  bool has_deadline = false;       // The call that is to be made again gives up at `wakes_at`.
   // Set while the thread is about to make that sleep or write again: the address after the call.
   Address resumes_before = 0;
   bool has_waited = false;  // We have interrupted its last call ourselves, so EINTR is no accident.
