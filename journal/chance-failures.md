@@ -277,3 +277,10 @@ This is the likely cause of the failure of `vanished-client-hangs-up-its-job` in
 - An agent read its mounts again for each stocktaking and each question about a folder. It now uses the list that it keeps: 4 readings on two such machines for a short job, and not 18. We did not time that by itself. The spawner's calls remain.
 - `vanished-client-hangs-up-its-job` now runs alone, with the same limits. That adds over two minutes to a run, and it no longer shows the 2 s beside other cases.
 - A grace of 10 s for all three was tried and taken back. It would pass a trap that vproc itself held up.
+
+## Every suite, eight times
+
+We ran all 73 suites 8 or 9 times each, mostly 5 to 14 at a time on six cores, where CI has 8 on 32. The build changed between the passes. Of 591 runs, two failed because of how we had copied the tree, and one by chance:
+a JVM aborted after a move, which was [chance-8802](bugs/chance-8802.md). With its fix `test_jvm` passed 38 of 38, which is too few to tell the builds apart. The trace is the evidence.
+
+Those passes showed neither the failure of `e2e_gateways` nor that of `e2e_memory`, which took two dozen copies of each. So a suite that fails one run in 30 may remain.
