@@ -1,5 +1,7 @@
 # A Ctrl-C without its housekeeping
 
+**The hush has been [taken out](#with-both-farms-up-the-hush-gains-nothing),** and is kept as [a patch](paths/hush.patch).
+
 ## The problem
 
 On 40 hosts, with each of 1,000 nodes a machine of its own, [0.3.0's Ctrl-C](scattered-farm.md#the-release) took 68 ms at the median and 343 at the 99th percentile, beside 26 and 57 for the bare network.
@@ -78,6 +80,77 @@ Here a client nearly always enters by another machine, as a workstation does. As
 
 Which change has made the launch and the Ctrl-C slower than at 9c80b441: the hush, its holding back of connections, the names of moves, or the jury? Or was it the hosts, since the builds ran minutes apart?
 One machine has no network, so this needs the 40 hosts again. Both farms will be up at once and take their trials in turn, and each job's number will choose its variant.
+
+## With both farms up, the hush gains nothing
+
+Each host ran 25 nodes of each build, and each farm had its own 780,000 other processes. [A script](paths/farms-in-turn.patch) made the benchmark's shots, moves and checks on one farm and then the other.
+In the new farm [a hash of the job's number](paths/variants-by-job.patch) chose each trial's variant, so every trial counts for or against every switch. Every status was right.
+
+These hosts were worse than the last. The bare network took 35 ms, and in any few seconds several hosts lost a third to a half of their time to their own hosts. So a ratio is that of geometric means, after a correction by each trial's six neighbours, with its 95% interval.
+Times are the median, the 90th and the 99th percentile, in ms. With so few trials the last is one of the two or three worst.
+
+| Ctrl-C | Trials | Without | With | Leaving it out changes the time by |
+|---|---|---|---|--:|
+| Holding lazy messages and the wave's answers | 174, 196 | 71 / 111 / 238 | 71 / 113 / 236 | -1% ± 7 |
+| Holding connections | 170, 200 | 69 / 113 / 257 | 73 / 110 / 182 | -3% ± 7 |
+| Connecting to the coordinators after the launch (mostly varied with the last) | 140, 230 | 70 / 117 / 257 | 71 / 110 / 182 | -3% ± 7 |
+| [Naming hand-offs](named-hand-offs.md), which is not safe to leave out | 131, 239 | 72 / 110 / 238 | 71 / 113 / 233 | -1% ± 7 |
+
+| Ctrl-C | Trials | | Against 9c80b441 |
+|---|--:|---|--:|
+| 9c80b441 | 113 | 75 / 110 / 263 | |
+| With the hush | 122 | 70 / 109 / 186 | -6% ± 8 |
+| With neither of its halves | 96 | 67 / 111 / 297 | -9% ± 10 |
+| All variants | 370 | 71 / 112 / 236 | -6% ± 7 |
+
+**We were wrong to suspect the hush of the loss, and to expect a gain from it.** Half of these Ctrl-Cs outlasted the first timer, so it had its chance. The earlier 59 against 52 did not come back, and was probably the hosts.
+A gain in the slowest hundredth is not ruled out. So we also stopped 40 shots at once (`--mode together`), in turn: all had ended after 7.4, 5.4 and 2.9 s with the hush, and 3.5 and 1.3 s without. A third run without it met [a starved host](#what-went-wrong), and had not ended after 37 s.
+It has a price and no gain that we could show, so it is gone. The early connections to the coordinators stay: they are three lines, and delay nothing.
+
+**The launch's loss is the jury's.**
+
+| | Trials | First line, median | Launch | Launch against 9c80b441 |
+|---|--:|--:|--:|--:|
+| 9c80b441, which has no jury | 113 | 43 | 178 | |
+| Jurors asked in turn | 63 | 126 | 252 | +44% ± 10 |
+| **Asked together: kept** | 68 | 77 | 219 | +24% ± 9 |
+| Together, and chosen from the first node's row, so that no question takes a corner | 150 | 67 | 206 | +20% ± 8 |
+| Nobody is asked | 78 | 40 | 185 | +12% ± 11 |
+
+Leaving out the names of hand-offs changed the launch by -2% ± 7. Neighbours as jurors were turned down: the first node is a juror too, so one stale rack would carry the jury of every job that entered there.
+
+What is left is four rounds in sequence, before the first line: the folder, the prologue's test of it, the folder again for the job's own shell, and the script. In one trace they took 27, 9, 9 and 12 ms, since in the first each juror starts an agent.
+These hosts share no folder, so the job's folder and script were on their own disks. By the code, none of the four is put to a juror when those are in a declared shared folder, as on a studio's farm. That was not timed.
+Not built: to start the jurors' agents while the record is stored, and to ask all four at once. Those would leave about one round of 15 ms.
+
+### The code that was kept
+
+The same method, with no variants, on 39 of those hosts and 975 nodes. Every status was right. **It is only 86 trials of each,** so there is no 99th percentile. Cells are the median, the 90th percentile and the worst, in ms.
+
+| | This version | 9c80b441 | Change, by pairs | The bare network, just after (300 trials) |
+|---|---|---|--:|---|
+| Half of the groups' lines have come | 24 / 57 / 144 | 25 / 49 / 121 | +4% ± 10 | |
+| 90% have | 29 / 62 / 144 | 31 / 56 / 161 | +1% ± 10 | |
+| The last has | 46 / 99 / 211 | 45 / 78 / 186 | +3% ± 10 | 21 / 31 / 48 |
+| From the last line to the prompt | 23 / 60 / 99 | 19 / 47 / 80 | +19% ± 13 | |
+| **Ctrl-C** | **75 / 142 / 280** | 68 / 125 / 239 | +8% ± 9 | |
+| The script's first line | 107 / 193 / 429 | 55 / 103 / 209 | +104% ± 8 | |
+| **Launch** | **224 / 378 / 874** | 165 / 283 / 428 | +39% ± 6 | |
+
+So Ctrl-C was 9% quicker than at 9c80b441 in one comparison, and 8% slower in the other, and neither is outside its error. **The two cannot be told apart, and the launch is still slower.**
+The fixed tail's 4 ms are unexplained. Each farm has its own coordinators and etcd leader, on hosts that differ, and taking turns does not cancel that.
+
+**Both targets are still missed.** The median is 3.6 times the bare network, though that ran with the farms idle, and vproc beside a second farm. The roofline is the bare 21 ms and nine more crossings, which is 32 to 37 ms.
+The rest is [as before](#where-the-time-goes): 17 ms from 90% of the groups to the last, and a fixed tail of 23 where 10 would do. The hush, jurors and names have been varied, and none of them moves it.
+
+### What went wrong
+
+We meant to have 1,000 trials of the final code.
+- A trace of 1,000 machines takes 40 s here, and four of them cost the first run.
+- We began the new farm with the last one's secret and ports, before every host had stopped that. The old daemons met the new store, and it took ten minutes.
+- One host, which lost 30% of all its time to its own host, was declared dead three times while 780,000 processes were launched or stopped. Twice both builds were up, and both lost it within a second. We then left it out.
+- **Both farms collapsed once.** After such a death our script gave up, and interrupted all 78 other shots at once and closed their pipes. Calls to etcd went unanswered on both farms, whose coordinators shared three hosts.
+  9c80b441 fell to 920 nodes and did not answer, and this version to 294. Neither had recovered after 80 s, when we killed them. Neither had the hush. We take the hosts' tunnels to have been swamped by 2,000 nodes, but did not show it, nor try it again.
 
 ## Not built
 

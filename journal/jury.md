@@ -14,3 +14,5 @@ Each machine asks two others, which settles the usual case with twice the messag
 if each machine has its own version, all would pass themselves over. Marks count only if two other machines give the same.
 
 If a share p of the machines is stale in the same way, one of those passes with a chance of about p squared. The cost is that such a job's first machine compares too, so its looks are trapped there. That was not measured.
+
+The two are asked together, and at a dissent all the rest. At first they were asked in turn, and on 40 hosts [a script's first line](hushed-ctrl-c.md#with-both-farms-up-the-hush-gains-nothing) came after 126 ms. It now takes 77, and 40 if nobody is asked.

@@ -105,6 +105,10 @@ Three runs of each, in turn, on one machine of 32 cores that ran nothing else: 1
 | Ctrl-C, worst | 7,152, 6,518, 6,727 | 3,950, 4,019, 3,951 |
 | Launch, median | 91, 77, 89 | 107, 95, 91 |
 
+## The released code
+
+The question: does one build, the one that is released, pass three new seeds in a row, and does a fault's cost for each node stay level as the farm grows? It needs the same machine of 32 cores.
+
 ## What is left
 
 1. Three seeds on one build.
