@@ -290,4 +290,4 @@ Those passes showed neither the failure of `e2e_gateways` nor that of `e2e_memor
 The scenario `passed-on-by-the-dead` failed for 5 new seeds in about 9,600, so it failed about one `make test` in twenty. It cuts node 5 off from node 4 alone, and expects a process to stay on 5 since its tracker, on 4, cannot hear of the next move.
 But links go round a break. In those seeds a detour was found within the 100 ms, the tracker confirmed the move, and the process rightly left. The same seeds fail on earlier builds of this release.
 
-Node 4 is now deaf to all data until node 5 has crashed, so no detour exists. The steps, times and expectations are the same. It passed 8,000 new seeds, and fails for each of 5 without that fault.
+Node 4 is now deaf to all data until node 5 has crashed, so no detour exists. The steps, times and expectations are the same. It passed 8,000 new seeds. Without that fault it fails for 50 of the first 100 seeds, as the old one does without its cut.
