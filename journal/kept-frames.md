@@ -65,9 +65,11 @@ At the end a mapped file was not on the server. `syncfs` mended that, but hung o
 Two Blender frames, each behind a bash wrapper with a connection to a mock licence server, went through 30 cuts, pauses, crashes and restarts, and an upgrade of the whole farm. Each began once, and every picture was a clean render's. `make kept-night` does that.
 Under systemd on NFS 4.2, a frame with half its picture unsent, and a log, outlived a cut, a crash and a restart.
 
-**The same night in that guest (`kept-night`) has not yet passed.** On a host with a load of 100, both frames went through four faults, and were discarded at the second cut: the node had not joined again when the warden's 7 s were over. We do not know why, but the guest's lease is 20 s, and those 7 s do not grow with it.
-The next run of one frame then failed aloud, with error 512. That is what a discard gives, and we believe that the kernel had kept it for whoever next synced that file. The watch now takes any such error as the frame opens the file.
-That is unproven: `kept-frame-starts-afresh-after-a-discard`, which was written to show it, passes without the change too.
+The same night in that guest (`kept-night`) [has passed](release-checks.md#real-nfs-and-systemd-for-version-040), with each frame begun once.
+
+Its first run, on a host with a load of 100, lost both frames at the second cut: the node had not joined again when the warden's 7 s were over. We blamed the guest's lease of 20 s, wrongly, since joining does not depend on it, and in a later night it took at most 1.3 s.
+We never learned what held that join up. [The fixed time was the bug](bugs/keeper-6603.md), whatever it was.
+The next run of one frame then failed aloud, with error 512. We took that for a matter of kept frames, but [any retry on a machine that had discarded](bugs/keeper-6604.md) could meet it.
 
 `bench/kept-frame` runs POV-Ray on Linux and as a far kept frame, by turns. The host had a load of 75, so processor time says more. That of the keeper's three processes is included.
 

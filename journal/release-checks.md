@@ -98,3 +98,31 @@ The build took 4 minutes on 32 cores (89 minutes of processor time) and 13 GB.
 | `native_output`: a write was cut in two | Our mistake: the test was newer than the build, which lacked its mend | Not run again |
 | `e2e_streams`: a job of about a second ended before any of its processes had been moved | Probably slowness: `vp --version` alone took 0.5 s, and a move needs two commands | It passed twice on quieter cores |
 | `native_copying`, in `test_all_at_once_as_another_user`: "its agent was lost: it was killed, or crashed" | **Unknown.** There was no report, though that user's processes can write one. We found no fault or kill for memory in the kernel's log | It passed 6 of 6 |
+
+## Real NFS and systemd for version 0.4.0
+
+The cases of `make test-debian`, on NFS 4.2 and on 3 with `lookupcache=none`. Two to four guests shared six cores with other tests. None of these builds was the final one.
+
+| Build | Cases | Result |
+|---|---|---|
+| Before the two mends below | The six `late-writes-*` | Five passed. None of the 14 forms was spoiled, on either mount |
+| With [keeper-6603](bugs/keeper-6603.md) | `kept-night` | All 30 faults and the upgrade, with every check. **Its clean-up failed** |
+| With [keeper-6604](bugs/keeper-6604.md) too | `kept-night`, with its clean-up replaced | Passed, in 21 minutes. Each frame began once |
+| The same | The 14 forms, `late-writes-leave-no-lock` and the new case of keeper-6604 | Passed |
+| One of those two | The other 50 | 41 passed, and two failed. **7 had not ended when this was written:** `receipts`, `seeded-changes`, `shot`, `skip-existing-frames`, `stalled-page-fault`, `stalled-server`, `working-directory` |
+
+| Failure | Cause | Afterwards |
+|---|---|---|
+| `late-writes-leave-no-lock`, in its set-up: its one picture had been sent before the cut | **Not shown.** The kernel may send at any time, and with one picture the case has no slack. Its checks held | It passed in the one later run |
+| `kept-night` could not put the first package back | The case was wrong. A daemon takes no farm back to an earlier protocol without `--replace-coordinators` | It now gives that |
+| `lasting-work`: two frames were not parked, as each "shares its offset with another process". They started afresh, and said so | **Not shown.** Each forks every 2 s, and the child then closes that file. By reading, parking takes such a passing refusal as final, and emulation widens the moment | It passed in the one later run. Not mended |
+| `requests`: a warm frame on 4.2 made 451 requests for its imports and 70 for its textures, where 354 and 56 are allowed | **Not shown.** It [failed before 0.3.0](real-nfs.md#before-030) too, with 381. In a slow guest attributes expire within one run, but a real rise is not ruled out | Not run again |
+
+On the host:
+
+| Run | Result |
+|---|---|
+| `make test-upgrade`'s command, with keeper-6603 | Passed. The target did not build the imitation of NFS, and so failed in its set-up on a fresh checkout. It now does |
+| `ten-thousand-pictures-are-whole-after-fifty-cuts`, with both mends | Passed, in 11 minutes on two cores |
+| That, with the gate and the discard made to do nothing | Failed twice in its first shot, with status 1. We take that for the notice of a machine that could not be fenced, but did not read it |
+| That, with the warden also made to believe that its gate had held | Failed in its first shot: status 0, and a picture with rows of two runs |
