@@ -645,3 +645,60 @@ P194 to P196 got clients, plots and judges from somebody who wrote none of the p
 | 1610108 | 9d8c9d8a | Machines, 7x1, 2,000 workers, twelve plots, and 22 clients | 43 | 393 | Valid. P13, P18, P77 and P79 held. **P72** broke once, aloud: a job gave 1 after its first node had died with all coordinators (core-61) |
 
 So we take the late jobs and the lost output of seed 1510103 for its starvation.
+
+## For version 0.4.0
+
+These were run by someone who wrote none of the product's changes. All full runs had 2,000 workers, every client, every rare plot and `--seconds 40`.
+
+**What the check gained.** The list has P199 to P221, and P197 to P204 have judges, for which the selftest plants 12 errors. P205 to P221 have none.
+- The client `studio` puts everything in one shot, on the mount that caches and is fenced. An artist's `need --each` has kept frames, frames that a rush job parks, and one that gives 0 with no picture and is held.
+  A second user's job follows it by `--after`. Scenes are saved during and after the render, a picture is spoilt, and both jobs are resumed, by their users or an operator.
+- Its renderer first writes a draft that is its run's own, so a late write shows. Every picture is compared with the same renderer's outside the farm: at the first end, after the resumes, and when every machine is back.
+- In the plot `rented`, such a shot waits for an expected tag. A machine joins by `node = "auto"` and is cut off with half a picture, a second takes over, its owner drains it, and both leave on SIGTERM.
+
+**The final runs** went side by side on 24 cores, for the first two minutes on 26, while other work kept to the rest. Each seed's two rigs shared six to nine cores, but for one local rig that had all 24. Separate machines took 12 minutes, and one machine 7.
+**Nothing starved, and all three seeds are valid.** The first three rigs had the build from just before [the last fix](bugs/chance-8802.md). Another seed, 1710202, and one local rig were stopped after two minutes, unjudged, so that the last three could have that fix.
+
+| Seed | Build | Rig | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 1710201 | All but the last fix | Machines, 7x2 | 84 | 5,010 | **P13, P18, P52, P63, P66 and P178 broke** |
+| 1710201 | The same | One machine, 10 nodes | 61 | 3,346 | **P99 broke.** One judge saw nothing here, but did on the other rig |
+| 1710203 | The same | Machines, 10x1 | 90 | 4,541 | **P106 and P113 broke** |
+| 1710203 | Final | One machine, 10 nodes | 57 | 3,295 | Nothing broke |
+| 1710204 | Final | Machines, 10x1 | 87 | 4,700 | **P13, P18, P52, P66 and P113 broke** |
+| 1710204 | Final | One machine, 10 nodes | 57 | 3,183 | Nothing broke |
+
+None lost confirmed data. All 3,027 comparisons of a picture with its clean render were equal, and P187 to P204 held wherever they were exercised.
+**The breaches were read from the records. None was staged or mended,** and no judge was changed for them. They are among [the known issues](../docs/known-issues.md#with-no-test-yet).
+
+| Breach | What the record shows | Verdict |
+|---|---|---|
+| P113, twice in 2,017 on those two rigs | A `vsh` reader ran `migrate` to a node that was paused or had no TCP. It went on to read and gave 0, and its parent's next write succeeded (`late_writes-13903`, `late_writes-1978`) | **Real:** another form of [promises-12](bugs/promises-12.md). We suspect the copy at the destination of a move that was given up. The existing case resumes that node after 2 s, and these were away for 6 and 11 |
+| P52 and P66, in two runs | One `vpd-spawner` too many was left, and outlived `vp cluster down` | **Real, and not traced.** In just those two runs, the plot `kept_frames` had stopped a daemon by SIGTERM |
+| P106, once | A file's home was paused for 7 s, 0.4 s after a real program had been started there with the file open for reading. Its reader was killed for lost input, and `vp run` said so (`lists-4419`) | **Real:** one failure must not cost a file. It may be what is left of [streams-73](bugs/streams-73.md) |
+| P99, once | `vp attach` began while one node was paused for 1.7 s and two were being drained. One line went to both clients (`tickers-1680`) | **Real,** unless the paused node was the old client's, which the record does not say. A silent client's lines may be repeated |
+| P178, once | A need of a job that was 0.2 s old was listed as `queued` on a transient node, and was lost with that node just afterwards (`sick-17283`) | Not settled. We take it for one that had been granted room there and had just arrived |
+| P13, P18 and P63 | Four jobs and one `vp migrate -` had not ended after 25 s of calm. Each job had printed in its last 8 s. The check's mover had a backlog for their few processes, and moved each about once a second | **Slow, and not stuck.** A real program that is moved without pause makes little progress |
+
+**Earlier runs,** on four cores.
+
+| Seed | Options | Faults | Jobs | Result |
+|---|---|---|---|---|
+| 1710101 | Machines, 6x1, only `studio` and `rented` | 4 | 6 | Another user's `vp requeue` of a queued frame gave 0, and did nothing. The check took that for a breach of P56, and now tries a held frame, which is refused |
+| 1710102 | The same | 4 | 6 | Nothing broke. It is the selftest's `sample-of-studio` |
+| 1710103 | Machines, 10x1, full | 90 | 4,950 | Valid. **P177 and P106 broke** (below) |
+| 1710104 | Machines, 7x1, mostly `habits`, with `lone_home` and `kept_frames` | 7 | 170 | Nothing broke |
+| 1710105 | Machines, 6x3, full | 110 | 6,479 | **Void.** The check starved 11 times, played plots again, and was stopped after 19 minutes (below) |
+| 1710106 | Machines, 6x1, canaries, tags and needs | 10 | 26 | Nothing broke |
+
+- *P177.* A deadline of 3 s took 28 s. The node had been the first coordinator for a moment, 50 s before, and was still going through the scratch folders of dead nodes' jobs, at 8 ms each on an idle farm. That was staged and mended, and P177 held in all six final rigs.
+- *P106.* After four nodes had been killed at once, a record lock on a moved program's log gave `ENOLCK`, and `vp run` said why. The contract lets that fail aloud. The judge wants the word "lost", and was not changed.
+- *Seed 1710105* had five late jobs, a deadline of 3 s that took 5.3 s, and a newcomer who waited for five frames where four are allowed. Two of those jobs were being moved without pause, and the others were not traced. What it printed for P20, P89, P126, P176 and P182 came of its being stopped.
+
+**Three rules were loosened** after that seed, and somebody else read the change. Each had forbidden a documented result.
+- P7 and P95. A shell took 4 s to execute its real reaper, and collected children that died meanwhile, as bash would. That is excused and counted only if a node had failed, and the child was last heard before the program's first line. It was so 8 times in the final runs.
+- P96 and P18. A need that a deadline ends has status 143 and the reason `evicted`.
+- P195. A node that takes no work meets no need, whatever its tags.
+
+**A wrangler's day** was also scripted, and run twice, with Blender on six machines and caching mounts: chunks, `--after`, holding, requeueing, skipping, redoing, an operator's limit, stop and kill, and a rush job, through a cut, a lost script, a deadline and a power cut.
+`vp status` agreed with the pictures at each of six looks, and those equalled a clean render's. `vp web` and the add-on were not tried. Once, a frame that a drain had moved took 26 s to finish where 2 were due, and three more tries did not repeat that.
