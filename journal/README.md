@@ -126,7 +126,7 @@ Four hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3
 - [The baseline, and the result against it](baseline.md)
 - [The last run of every benchmark](full-benchmark.md)
 - [The figures and checks of version 0.2.0](release-figures.md)
-- [The checks of version 0.3.0](release-checks.md)
+- [The checks of versions 0.3.0 and 0.4.0](release-checks.md)
 - [A thousand nodes on one machine: where the time went](one-machine.md)
 - [The second pass at Ctrl-C](cold-wakeups.md)
 - [What every job pays: the commit, and vp's start and exit](fixed-tail.md)

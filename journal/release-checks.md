@@ -1,4 +1,6 @@
-# The checks of version 0.3.0
+# The checks of versions 0.3.0 and 0.4.0
+
+A section is about 0.3.0 unless its heading says otherwise.
 
 ## As a new user
 
@@ -109,7 +111,7 @@ The cases of `make test-debian`, on NFS 4.2 and on 3 with `lookupcache=none`. Tw
 | With [keeper-6603](bugs/keeper-6603.md) | `kept-night` | All 30 faults and the upgrade, with every check. **Its clean-up failed** |
 | With [keeper-6604](bugs/keeper-6604.md) too | `kept-night`, with its clean-up replaced | Passed, in 21 minutes. Each frame began once |
 | The same | The 14 forms, `late-writes-leave-no-lock` and the new case of keeper-6604 | Passed |
-| One of those two | The other 50 | 41 passed, and two failed. **7 had not ended when this was written:** `receipts`, `seeded-changes`, `shot`, `skip-existing-frames`, `stalled-page-fault`, `stalled-server`, `working-directory` |
+| One of those two | The other 50 | 47 passed, two failed, and `seeded-changes` did not finish. |
 
 | Failure | Cause | Afterwards |
 |---|---|---|
