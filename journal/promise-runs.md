@@ -669,11 +669,11 @@ These were run by someone who wrote none of the product's changes. All full runs
 | 1710204 | Final | One machine, 10 nodes | 57 | 3,183 | Nothing broke |
 
 None lost confirmed data. All 3,027 comparisons of a picture with its clean render were equal, and P187 to P204 held wherever they were exercised.
-**The breaches were read from the records. None was staged or mended,** and no judge was changed for them. They are among [the known issues](../docs/known-issues.md#with-no-test-yet).
+**The breaches were read from the records. None was mended,** and no judge was changed for them. They are among [the known issues](../docs/known-issues.md).
 
 | Breach | What the record shows | Verdict |
 |---|---|---|
-| P113, twice in 2,017 on those two rigs | A `vsh` reader ran `migrate` to a node that was paused or had no TCP. It went on to read and gave 0, and its parent's next write succeeded (`late_writes-13903`, `late_writes-1978`) | **Real:** another form of [promises-12](bugs/promises-12.md). We suspect the copy at the destination of a move that was given up. The existing case resumes that node after 2 s, and these were away for 6 and 11 |
+| P113, twice in 2,017 on those two rigs | A `vsh` reader ran `migrate` to a node that was paused or had no TCP. It went on to read and gave 0, and its parent's next write succeeded (`late_writes-13903`, `late_writes-1978`) | **Real:** another form of [promises-12](bugs/promises-12.md). We first suspected the copy at the move's destination, but could not stage that. [streams-8900](bugs/streams-8900.md) was staged, and fits both |
 | P52 and P66, in two runs | One `vpd-spawner` too many was left, and outlived `vp cluster down` | **Real, and not traced.** In just those two runs, the plot `kept_frames` had stopped a daemon by SIGTERM |
 | P106, once | A file's home was paused for 7 s, 0.4 s after a real program had been started there with the file open for reading. Its reader was killed for lost input, and `vp run` said so (`lists-4419`) | **Real:** one failure must not cost a file. It may be what is left of [streams-73](bugs/streams-73.md) |
 | P99, once | `vp attach` began while one node was paused for 1.7 s and two were being drained. One line went to both clients (`tickers-1680`) | **Real,** unless the paused node was the old client's, which the record does not say. A silent client's lines may be repeated |
