@@ -88,6 +88,7 @@ class Keeper {
       report();
       wait();
     }
+    release_lifeline();
     remove_door(doors_fd, getpid());
   }
 

@@ -33,3 +33,17 @@ for rival in licence room; do
 	expect 0 'first 1'
 done
 within 10 no_keeper || fail "a keeper is left"
+
+# The lifeline is the daemon's only pipe that is open both ways. A byte too many there delays its stop, and the news of its crash.
+lifelines_bytes() {
+	python3 - "$1" <<-'END'
+		import fcntl, os, pathlib, sys, termios
+		for fd in pathlib.Path(f"/proc/{sys.argv[1]}/fd").iterdir():
+		    if fd.is_fifo() and fd.lstat().st_mode & 0o600 == 0o600:
+		        count = fcntl.ioctl(os.open(fd, os.O_RDONLY | os.O_NONBLOCK), termios.FIONREAD, bytes(4))
+		        print(int.from_bytes(count, sys.byteorder))
+	END
+}
+has_a_byte_for_each_holder() { [ "$(lifelines_bytes "$1")" = "$(pgrep -cP "$1" '^vpd-(spawner|warden)')" ]; }
+within 30 has_a_byte_for_each_holder "$(vp cluster status --json | jq '.[] | select(.node == 4).pid')" ||
+	fail "its daemon still awaits the keeper"
