@@ -674,7 +674,7 @@ None lost confirmed data. All 3,027 comparisons of a picture with its clean rend
 | Breach | What the record shows | Verdict |
 |---|---|---|
 | P113, twice in 2,017 on those two rigs | A `vsh` reader ran `migrate` to a node that was paused or had no TCP. It went on to read and gave 0, and its parent's next write succeeded (`late_writes-13903`, `late_writes-1978`) | **Real:** another form of [promises-12](bugs/promises-12.md). We first suspected the copy at the move's destination, but could not stage that. [streams-8900](bugs/streams-8900.md) was staged, and fits both |
-| P52 and P66, in two runs | One `vpd-spawner` too many was left, and outlived `vp cluster down` | **Real, and not traced.** In just those two runs, the plot `kept_frames` had stopped a daemon by SIGTERM |
+| P52 and P66, in two runs | One `vpd-spawner` too many was left, and outlived `vp cluster down` | **Real.** In just those two runs, the plot `kept_frames` had stopped a daemon by SIGTERM, which we now take for chance. The same leftover was later staged and mended: [promises-5301](bugs/promises-5301.md) |
 | P106, once | A file's home was paused for 7 s, 0.4 s after a real program had been started there with the file open for reading. Its reader was killed for lost input, and `vp run` said so (`lists-4419`) | **Real:** one failure must not cost a file. [streams-8901](bugs/streams-8901.md) was staged, and fits it |
 | P99, once | `vp attach` began while one node was paused for 1.7 s and two were being drained. One line went to both clients (`tickers-1680`) | **By all signs the paused node was the old client's,** though the record does not name that. The old client printed nothing from 2 ms before the pause until 6 ms after it, and then that line, which the new one had had for 0.2 s. Nobody can tell what a silent client has printed, so its lines may be repeated. One try at staging it repeated none |
 | P178, once | A need of a job that was 0.2 s old was listed as `queued` on a transient node, and was lost with that node just afterwards (`sick-17283`) | Not settled. We take it for one that had been granted room there and had just arrived |

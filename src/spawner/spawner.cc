@@ -111,6 +111,7 @@ class Spawner {
     while (serve_once()) {
     }
     while (!wards_.empty()) dismiss(wards_.begin()->first);
+    for (const auto& [executor, end] : executors_) kill(executor, SIGCONT);  // A lapse may have stopped it.
     // The node's death is reported at our exit, which must not wait for a search of large files.
     const auto is_executor = [this](pid_t child) { return executors_.contains(child); };
     for (reap(); !std::ranges::all_of(children_of(getpid()), is_executor); reap()) {

@@ -1,9 +1,11 @@
 // The fence holds whatever becomes of the spawner or an agent, and an agent that lies harms only its own job.
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "agent/fixture.h"
 #include "files/real_files.h"
+#include "spawner/fence.h"
 
 namespace vproc::testing_agents {
 namespace {
@@ -151,6 +153,34 @@ TEST_F(Fence, AKilledAgentTakesItsOwnProgramsAndNoOthers) {
       [&] { return !exists(inside.pids.child) && !exists(escaped.pids.child) && lost.size() == 2; }));
   EXPECT_TRUE(runs(bystander));
   EXPECT_TRUE(has_files(me));
+}
+
+TEST_F(Fence, AWillThatALapseHasStoppedIsExecutedWhenTheNodesLifeEnds) {
+  auto life = std::make_unique<agent::Agents>(loop, at_once, agent::UserLimits{});
+  life->renew_lease(read_clock(CLOCK_BOOTTIME) + 1h);
+  life->on<Started>([this](agent::AgentLink&, Started message) { started = message; });
+  const Link link = *life->of(me);
+  const std::string will = folder + "/will";
+  link->send(MakeWill{will});
+  link->send(StartTicker{folder + "/ticks"});
+  ASSERT_TRUE(run_until([&] { return started.has_value(); }));
+
+  // An executor is given 5 s, so only the first 2 may go into the set-up.
+  const auto limit = std::chrono::steady_clock::now() + 2s;
+  const auto in_time = [&](const std::function<bool()>& is_so) {
+    while (!is_so() && std::chrono::steady_clock::now() < limit) std::this_thread::sleep_for(1ms);
+    return is_so();
+  };
+  pid_t executor = 0;
+  kill(started->agent, SIGKILL);
+  if (!in_time([&] { return !(std::ifstream(will + ".begun") >> executor).fail(); }))
+    GTEST_SKIP() << "the machine is too busy";
+  life->renew_lease(read_clock(CLOCK_BOOTTIME));
+  if (!in_time([&] { return spawner::condition_of(executor) == spawner::Condition::stopped; }))
+    GTEST_SKIP() << "the machine is too busy";
+  std::ofstream(will + ".go").flush();
+  life.reset();
+  EXPECT_TRUE(run_until([&] { return std::filesystem::exists(will + ".done"); }));
 }
 
 TEST_F(Fence, DismissalNeedsNeitherTheSpawnerNorTheAgent) {

@@ -25,6 +25,9 @@ struct SendRaw {
 };
 struct StopReading {};
 struct WakeSelf {};  // Sets a timer that undoes every SIGSTOP.
+struct MakeWill {    // Its executor writes its PID to PATH.begun, waits for PATH.go, and makes PATH.done.
+  std::string path;
+};
 struct TryHelper {
   Duration lead{};
 };

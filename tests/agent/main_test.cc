@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "agent/fixture.h"
 #include "files/file_server.h"
@@ -30,6 +31,19 @@ void wake_often() {
   timer_settime(timer, 0, &often, nullptr);
 }
 
+int will_fd = -1;
+
+void take_will(os::Fd file) { will_fd = file.release(); }
+
+void execute_will(os::Fd file) {
+  std::array<char, PATH_MAX> bytes{};
+  std::ignore = pread(file.get(), bytes.data(), bytes.size() - 1, 0);
+  const std::string path = bytes.data();
+  std::ofstream(path + ".begun") << getpid();
+  while (access((path + ".go").c_str(), F_OK) != 0) usleep(1000);
+  std::ofstream(path + ".done").flush();
+}
+
 void run_agent(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords /*users*/) {
   boost::asio::io_context loop(1);
   const int socket = daemon.get();
@@ -47,6 +61,8 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner, os::SharedWords /*users*/
       [&](const SendRaw& raw) { std::ignore = write(socket, raw.bytes.data(), raw.bytes.size()); });
   channel.on<StopReading>([](StopReading) { pause(); });
   channel.on<WakeSelf>([](WakeSelf) { wake_often(); });
+  channel.on<MakeWill>(
+      [](const MakeWill& will) { std::ignore = pwrite(will_fd, will.path.data(), will.path.size(), 0); });
   channel.on<TryHelper>([&](TryHelper order) {
     const auto helper = self.start_helper(order.lead);
     if (!helper) return channel.send(HelperSaw{helper.error()});
@@ -65,8 +81,8 @@ void run_helper(os::Fd agent) {
 
 int main(int argc, char** argv) {
   using namespace vproc;
-  if (argv[0] == agent::spawner_name)
-    spawner::run(argv[0], {testing_agents::run_agent, testing_agents::run_helper});
+  using namespace testing_agents;
+  if (argv[0] == agent::spawner_name) spawner::run(argv[0], {run_agent, run_helper, take_will, execute_will});
   testing::InitGoogleTest(&argc, argv);
   return RUN_ALL_TESTS();
 }
