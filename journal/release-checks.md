@@ -117,7 +117,7 @@ The cases of `make test-debian`, on NFS 4.2 and on 3 with `lookupcache=none`. Tw
 |---|---|---|
 | `late-writes-leave-no-lock`, in its set-up: its one picture had been sent before the cut | **Not shown.** The kernel may send at any time, and with one picture the case has no slack. Its checks held | It passed in the one later run |
 | `kept-night` could not put the first package back | The case was wrong. A daemon takes no farm back to an earlier protocol without `--replace-coordinators` | It now gives that |
-| `lasting-work`: two frames were not parked, as each "shares its offset with another process". They started afresh, and said so | **Not shown.** Each forks every 2 s, and the child then closes that file. By reading, parking takes such a passing refusal as final, and emulation widens the moment | It passed in the one later run. Not mended |
+| `lasting-work`: two frames were not parked, as each "shares its offset with another process". They started afresh, and said so | **Not shown.** Each forks every 2 s, and the child then closes that file. By reading, parking waits for that to pass just as [a move does](bugs/chance-8101.md), for some 300 ms, which an emulated child may outlast | It passed in the one later run. Not mended |
 | `requests`: a warm frame on 4.2 made 451 requests for its imports and 70 for its textures, where 354 and 56 are allowed | **Not shown.** It [failed before 0.3.0](real-nfs.md#before-030) too, with 381. In a slow guest attributes expire within one run, but a real rise is not ruled out | Not run again |
 
 On the host:
