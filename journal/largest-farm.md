@@ -109,9 +109,40 @@ Three runs of each, in turn, on one machine of 32 cores that ran nothing else: 1
 
 The question: does one build, the one that is released, pass three new seeds in a row, and does a fault's cost for each node stay level as the farm grows? It needs the same machine of 32 cores.
 
+One plain build ran all that follows, on one virtual machine, and nothing was run twice. It has [no hush](hushed-ctrl-c.md#with-both-farms-up-the-hush-gains-nothing), and lacks only a later mend of real programs' moves. Its host took 0.6 cores on average.
+**All three seeds passed.**
+
+| | Seed 9401 | Seed 9402 | Seed 9403 |
+|---|---|---|---|
+| Faults | 567 | 565 | 564 |
+| Healthy nodes that died | 0 | 0 | 0 |
+| Crash reports to which the 10 s apply: number, median, worst | 920, 4.3 s, 6.3 s | 94, 2.6 s, 5.9 s | 518, 4.6 s, 5.7 s |
+| Memory before the faults, and at most | 32.6, 42.5 GiB | 31.3, 43.1 GiB | 31.1, 42.8 GiB |
+| `vp kill`: median, worst | 0.12 s, 23 s | 0.10 s, 26 s | 0.11 s, 24 s |
+| A shot's Ctrl-C: median, worst | 4.9 s, 20 s | 4.8 s, 54 s | 4.5 s, 29 s |
+
+| `fault_cost.py`: messages for each node (and full recorders) | 1,000 nodes | 2,000 |
+|---|---|---|
+| A silent node | 3.9 (1) | 3.8 (1) |
+| The same, beside a paused one | 4.5 (0) | 3.6 (1) |
+| A restart | 2.3 (0) | 2.1 (0) |
+| The same, beside a paused one | 2.7 (0) | 2.0 (0) |
+
+That is far under 12, and does not rise. But at 2,000 one recorder was full, so the count is short and not exact. That node would have to have forgotten 16,800 messages for the target to be missed.
+
+| Turnover, as above: three runs, in ms | | Target |
+|---|---|---|
+| Shots | 37, 36, 37 | |
+| Ctrl-C, median | 38, 37, 37 | No worse than 949b455b beside it |
+| Ctrl-C, worst | 3,683, **6,547**, 4,333 | 4,600 |
+| Launch, median | 95, 95, 91 | |
+
+None was late, and none had another status. **The worst misses its target,** in one run of three. We took no trace. 6.5 s is the time of two verdicts in a row, so we guess that this shot also waited for a second silent node.
+949b455b was not run beside it. On another day its medians were 30, 24 and 38, and ours 32, 29 and 29, so the median is not shown to meet its target either.
+
 ## What is left
 
-1. Three seeds on one build.
+1. Under turnover, a Ctrl-C can still take 6.5 s.
 2. A client that has changed node makes its job's output wait for a muster after each death, until it has caught up. That made the first run's three late reports, by their timing, and can still happen.
    Catching up needs a settled view, and costs four messages for each member. After a stall 170 clients did it at once: 470,000 messages a second. A node could name itself in the job's record before it moves a process with unsafe output, and then only the named need be asked.
 3. Ctrl-C is slow under these faults, and no check bounds it. The longer wait in line may be why its worst case rose from 44 s to 67, but one run cannot say.
