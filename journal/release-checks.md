@@ -128,3 +128,15 @@ On the host:
 | `ten-thousand-pictures-are-whole-after-fifty-cuts`, with both mends | Passed, in 11 minutes on two cores |
 | That, with the gate and the discard made to do nothing | Failed twice in its first shot, with status 1. We take that for the notice of a machine that could not be fenced, but did not read it |
 | That, with the warden also made to believe that its gate had held | Failed in its first shot: status 0, and a picture with rows of two runs |
+
+## The test targets for version 0.4.0
+
+All were run on 32 cores. The last two fixes are [keeper-6605](bugs/keeper-6605.md) and [promises-5301](bugs/promises-5301.md).
+
+| Run | Build | Result |
+|---|---|---|
+| `.ci/run` from a clean clone, with warm caches. At times up to four cores had other work, at low priority | Before the last two fixes | Passed in 34.4 minutes, of which `make test` took 9.6 |
+| `make test` once built, with a busy loop on each of 8 cores, and 60 other cases in its first half minute | Final | Passed in 7.6 minutes |
+| The tier `results` as `make test-strict` runs it | Final | Passed in 4 minutes: 943 cases, and 65 expected failures |
+
+`make test-strict` runs the tier `faults` just as `.ci/run` does. **Its tiers `rates` and `long` were not run,** but for the night of ten thousand pictures above. Nor was `make test` run on two cores.
