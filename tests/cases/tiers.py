@@ -6,7 +6,7 @@ HERE = Path(__file__).resolve().parent
 TIERS = ("results", "faults", "rates", "long")
 DEFAULT_LIMIT = 90
 LONG_LIMIT = 300
-LOADED_GROUPS = ("neighbours", "holes")
+LOADED_GROUPS = ("neighbours", "holes", "overload")
 
 # The ways in which a case injects a fault, loads a neighbour or reads a clock. To name one needlessly only costs time.
 FAULTS = re.compile(r"""
