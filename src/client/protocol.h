@@ -14,7 +14,7 @@
 namespace vproc::client {
 
 // Rises when an existing message changes. A new request needs no new version.
-inline constexpr std::uint32_t protocol_version = 10;
+inline constexpr std::uint32_t protocol_version = 11;
 
 // A request may say that it and its answers are `unchanged_since` a version. Clients that old are then served
 // it.
