@@ -575,7 +575,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                   .overlapped = job.overlapped,
                   .ticket_stamp = plan.ticket_stamp,
                   .model_log_since_ns = plan.model_log_since_ns,
-                  .model_log = plan.model_log};
+                  .model_log = plan.model_log,
+                  .submitted = as_submitted(request.launch, host_)};
   std::vector<std::string>& environment = request.launch.environment;
   if (!owner.tmpdir.empty() || host_.places.has_farms_tmp)
     std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });

@@ -47,6 +47,13 @@ vpkept; for vp_note in $vp_notes; do vpkept "$vp_note"; done; unset vp_note vp_n
 constexpr std::string_view become_job = R"sh(
 shift 2; exec vsh "$@")sh";
 
+constexpr std::string_view runtime_folder_variable = "XDG_RUNTIME_DIR=";
+
+bool is_logins_runtime_folder(std::string_view variable) {
+  return variable.starts_with(runtime_folder_variable) &&
+         variable.substr(runtime_folder_variable.size()).starts_with("/run/user/");
+}
+
 // The start of an objection, if the user may never have typed the path.
 std::string variable_naming(const std::string& path, const client::Launch& launch) {
   const auto has_it = [&](const std::string& text) { return text.find(path) != text.npos; };
@@ -119,9 +126,20 @@ bool names_clients_tmp(std::string_view variable) {
 }
 
 void replace_runtime_folder(std::vector<std::string>& environment, const std::string& tmpdir) {
-  const std::string name = "XDG_RUNTIME_DIR=";
-  const auto is_logins = [&](std::string_view variable) { return variable.starts_with(name + "/run/user/"); };
-  if (std::erase_if(environment, is_logins) != 0 && !tmpdir.empty()) environment.push_back(name + tmpdir);
+  if (std::erase_if(environment, is_logins_runtime_folder) != 0 && !tmpdir.empty())
+    environment.push_back(std::string(runtime_folder_variable) + tmpdir);
+}
+
+Box<Job::Submitted> as_submitted(const client::Launch& launch, const HostFacts& here) {
+  Box<Job::Submitted> submitted;
+  const auto runtime = std::ranges::find_if(launch.environment, is_logins_runtime_folder);
+  if (here.places.has_farms_tmp && runtime != launch.environment.end())
+    submitted.ensure().runtime_folder = runtime->substr(runtime_folder_variable.size(), PATH_MAX);
+  if (const std::string& folder = physical_directory(launch); folder != launch.directory) {
+    submitted.ensure().folder = folder;
+    submitted->logical_folder = launch.directory.substr(0, PATH_MAX);
+  }
+  return submitted;
 }
 
 std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFacts& here) {

@@ -33,6 +33,7 @@ bool names_clients_tmp(std::string_view variable);  // As a stand-in for TMPDIR.
 // A login's folder in /run/user is only on its own machine, and only until it ends. The job's TMPDIR stands
 // in.
 void replace_runtime_folder(std::vector<std::string>& environment, const std::string& tmpdir);
+Box<Job::Submitted> as_submitted(const client::Launch& launch, const HostFacts& here);
 std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFacts& here);
 
 // Makes the first process check its directory wherever it starts, and open a detached job's output file. If

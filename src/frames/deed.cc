@@ -20,8 +20,8 @@ using Subject = DeedChecks::Subject;
 
 constexpr std::string_view no_stamps = "-";  // In place of a digest.
 
-std::string stem_of(const Subject& need, const Deed& deed) {
-  return fmt::format("{}/{}", need.self.job().receipts, deed.digest);
+std::string stem_of(const Subject& need, std::string_view digest) {
+  return fmt::format("{}/{}", need.self.job().receipts, digest);
 }
 
 // A script may make its links anew in each attempt, so they are no part of a receipt's name.
@@ -166,17 +166,25 @@ std::optional<bool> DeedChecks::claim_receipt(const Subject& need, const Deed& d
     step_ = is_of_inputs ? Step::outputs : Step::receipt;
   }
   const Job& job = need.self.job();
-  const std::string receipt = stem_of(need, deed) + stamps_;
+  const std::string receipt =
+      stem_of(need, seeks_earlier_receipt_ ? deed.earlier_digest : deed.digest) + stamps_;
   if (step_ == Step::receipt) {
     const auto found = perform(need, [&] { return Io::stat(receipt, false, {}); });
     if (!found) return std::nullopt;
-    if (found->error != 0 || !S_ISREG(found->status.mode) || !is_users(found->status, job.uid)) return false;
+    if (found->error != 0 || !S_ISREG(found->status.mode) || !is_users(found->status, job.uid)) {
+      if (deed.earlier_digest.empty() || std::exchange(seeks_earlier_receipt_, true)) return false;
+      return claim_receipt(need, deed);
+    }
     step_ = Step::claim;
   }
   const auto claimed = perform(need, [&] {
-    return Io::stamp(local::Claim{claim_of(receipt, job.attempt), digest_of(encode(need.self.pid()))});
+    return Io::stamp(local::Claim{claim_of(receipt, job.id), digest_of(encode(need.self.pid()))});
   });
   if (!claimed) return std::nullopt;
+  if (claimed->error != 0 && claimed->error != EEXIST) {
+    tell(need, "a need that had finished is run again, since its receipt cannot be claimed: " +
+                   local::explain_stamp_error(claimed->error));
+  }
   return claimed->error == 0;
 }
 
@@ -301,7 +309,7 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view 
                 .follows_failure = deed.follows_failure};
   std::vector<std::uint64_t> watched;
   if (deed.may_be_skipped && deed.inputs != no_stamps) {
-    pledge.stem = stem_of(need, deed) + without_links(deed.inputs);
+    pledge.stem = stem_of(need, deed.digest) + without_links(deed.inputs);
     pledge.inputs = need.files.inputs;
     pledge.inputs_stamps = deed.inputs;
     pledge.side_files = deed.side_files;

@@ -10,9 +10,10 @@
 namespace vproc::frames {
 
 struct Deed {
-  std::string digest;     // Of the command, its directory and its environment.
-  bool has_log = false;   // By --log, so that its stdout and stderr do not matter.
-  bool is_to_do = false;  // No receipt has been found.
+  std::string digest;          // Of the command, its directory and its environment.
+  std::string earlier_digest;  // What an earlier release made of those, if that differs.
+  bool has_log = false;        // By --log, so that its stdout and stderr do not matter.
+  bool is_to_do = false;       // No receipt has been found.
   bool may_be_skipped = false;
   std::vector<SideFile> side_files;
   std::optional<std::vector<std::string>> outputs_before;
@@ -80,6 +81,7 @@ class DeedChecks {
   Step step_ = Step::descriptors;
   int next_descriptor_ = 1;
   std::string stamps_;
+  bool seeks_earlier_receipt_ = false;
   bool has_found_mark_ = false;
 };
 

@@ -60,8 +60,9 @@ std::optional<IoResult> KeptNotes::perform(const Subject& need, Make make) {
 }
 
 std::optional<std::string> KeptNotes::find_objection(const Subject& need, const Deed& deed, bool is_kept) {
-  if (!is_kept || !deed.may_be_skipped || note_.command != deed.digest)
-    return "its need or its environment is not the same";
+  const bool is_same =
+      note_.command == deed.digest || (!deed.earlier_digest.empty() && note_.command == deed.earlier_digest);
+  if (!is_kept || !deed.may_be_skipped || !is_same) return "its need or its environment is not the same";
   if (step_ == Step::tmpdir && !note_.tmpdir.empty()) {
     const auto mark =
         perform(need, [&] { return Io::stat(note_.tmpdir + std::string(mark_of_kept_frames), false, {}); });

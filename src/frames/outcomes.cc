@@ -217,7 +217,7 @@ void Outcomes::write_receipt(const Job& job, const std::string& path, const std:
     files_.tend(job, local::MakeReceipt{path}, lifetime_.guard(made));
   };
   if (job.attempt < 2) return claimed(local::Reply{});
-  files_.tend(job, local::Claim{claim_of(path, job.attempt)}, lifetime_.guard(claimed));
+  files_.tend(job, local::Claim{claim_of(path, job.id)}, lifetime_.guard(claimed));
 }
 
 }  // namespace vproc::frames

@@ -6,6 +6,8 @@
 // A receipt serves one need in each later attempt of the job. That need *claims* it, by making a second file.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <string>
 #include <vector>
 
@@ -42,9 +44,10 @@ struct Pledge {
   bool writes_clients_file = false;  // The one that is the client's stdout.
 };
 
-inline std::string claim_of(std::string_view receipt, std::uint32_t jobs_attempt) {
+// By the attempt's ID, since a restore of etcd may give its number out again.
+inline std::string claim_of(std::string_view receipt, JobId attempt) {
   const std::size_t name = receipt.rfind('/') + 1;
-  return std::string(receipt).insert(name, "claim" + std::to_string(jobs_attempt) + '-');
+  return std::string(receipt).insert(name, fmt::format("claim{}.{}-", attempt.number, attempt.birth));
 }
 
 }  // namespace vproc::frames

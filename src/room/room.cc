@@ -252,9 +252,16 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   if (const auto& hook = tenancy.attempt->started ? hooks_.arrived : hooks_.began)
     hook(process, *tenancy.command);
   Devices devices = hold->devices;
-  for (const auto& [kind, count] : roster_.find(roster_.here())->capacity.devices.or_blank())
-    devices.try_emplace(kind);
+  devices.merge(kinds_of_device());
   return {.state = State::granted, .devices = std::move(devices)};
+}
+
+Devices Room::kinds_of_device() const {
+  Devices kinds;
+  const Member* own = roster_.find(roster_.here());
+  if (own == nullptr) return kinds;
+  for (const auto& [kind, count] : own->capacity.devices.or_blank()) kinds.try_emplace(kind);
+  return kinds;
 }
 
 Room::Answer Room::lease(Vproc& process, Tenancy tenancy, const Request& request) {

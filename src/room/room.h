@@ -120,6 +120,7 @@ class Room final : private RoomKeeper {
   std::string machine_of(NodeId node) const;  // Empty if it is down.
   // The most memory that any node has which could meet the need otherwise.
   std::uint64_t most_memory_for(Need need) const;
+  Devices kinds_of_device() const;  // That this node has, each with no names.
 
   // Moves a tenant's need to any node that has room for it.
   void move_away(Vproc& tenant, std::function<void(MoveResult)> done);

@@ -1,30 +1,15 @@
 #include "shell/need_command.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/launch_variables.h"
-#include "frames/deed.h"
 #include "shell/run/process.h"
 
 namespace vproc::shell {
 namespace {
-
-// The layer itself may give these another value in each attempt. bash sets `_` to the path of `need`.
-constexpr auto varying = std::to_array<std::string_view>(
-    {"VP_ATTEMPT", "VP_RESUME", "VP_CHECKPOINT", "VP_CORES", "VP_MEMORY", "TMPDIR", "PPID", "_"});
-
-// Attempts begin on different nodes, and each adds its own folder of `need` to the PATH.
-std::vector<std::string> users_folders(std::string_view path, const Job& job) {
-  std::vector<std::string> folders = absl::StrSplit(std::string(path), ':');
-  if (!job.added_to_path.empty()) std::erase(folders, job.added_to_path);
-  return folders;
-}
 
 bool has_other_input(const State& state) {
   const Stream& input = state.descriptors.get(STDIN_FILENO);
@@ -77,29 +62,6 @@ void withhold_input(Process& parent, State& state) {
   state.descriptors.set_like_siblings(
       STDIN_FILENO,
       may_have_data ? streams.withheld_input(input, is_commands_own(parent, input)) : streams.null(O_RDONLY));
-}
-
-std::string digest_of_command(Process& parent, const State& state, bool is_own) {
-  std::string text;
-  Writer out(text);
-  out(state.settings->folder.path, std::uint64_t{state.arguments.list().size()});
-  for (const Text& word : state.arguments.list()) out(word.view());
-  const auto attribute = is_own ? &Variable::is_set : &Variable::exported;
-  for (const Variable* variable : state.variables.sorted(attribute, parent.effort)) {
-    const std::string_view name = variable->name.view();
-    if (!variable->is_set || std::ranges::count(varying, name) != 0) continue;
-    if (name == "PATH") {
-      out(name, users_folders(variable->value.view(), parent.self.job()));
-    } else {
-      out(name, variable->value.view());
-    }
-  }
-  if (is_own) {
-    for (const auto& [name, function] : state.functions->table())
-      out(name, function.index, XXH3_64bits(function.code->identity.data(), function.code->identity.size()));
-  }
-  parent.burn(text.size());
-  return frames::digest_of(text);
 }
 
 }  // namespace vproc::shell

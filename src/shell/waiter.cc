@@ -14,6 +14,7 @@
 #include "likeness/likeness.h"
 #include "room/evictions.h"
 #include "shell/builtins/builtin.h"
+#include "shell/command_digest.h"
 #include "shell/each.h"
 #include "shell/need_command.h"
 #include "shell/retrier.h"
@@ -196,8 +197,13 @@ std::unique_ptr<Pproc> make_need(Process& process, room::NeedOptions options, st
   if (options.retries) wish.attempts.emplace(*options.retries, wish.terms.retry_on, options.holds);
   if (!wish.files.outputs.empty()) {
     withhold_input(process, state);
-    wish.deed = frames::Deed{.digest = frames::as_redone(digest_of_command(process, state, is_own),
-                                                         process.self.job(), wish.labels.or_blank().name),
+    const auto as_redone = [&](const std::string& digest) {
+      return digest.empty() ? digest
+                            : frames::as_redone(digest, process.self.job(), wish.labels.or_blank().name);
+    };
+    const CommandDigest digest = digest_of_command(process, state, is_own);
+    wish.deed = frames::Deed{.digest = as_redone(digest.present),
+                             .earlier_digest = as_redone(digest.earlier),
                              .has_log = has_log,
                              .never_resumes = earlier.runs != 0};
   }

@@ -87,6 +87,12 @@ struct Job {
   // earlier attempts have left that.
   std::int64_t model_log_since_ns = 0;
   ModelLogState model_log = ModelLogState::none;
+  // What an attempt may find otherwise than it was submitted. Receipts are named by these.
+  struct Submitted {
+    std::string runtime_folder;          // XDG_RUNTIME_DIR, if `tmpdir` has taken its place.
+    std::string folder, logical_folder;  // If there is a link on the way to the job's folder.
+  };
+  Box<Submitted> submitted;
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
