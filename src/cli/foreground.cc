@@ -52,6 +52,14 @@ Answer<JobId> latest_attempt(client::Client& cluster, JobId job) {
   }
 }
 
+// Gives the status of a job that has given 0 so far, as it then is for everybody.
+int report_result(client::Client& cluster, JobId job, const ResultFile& result) {
+  const bool has_repeats = result.has_repeats();
+  if (has_repeats) ResultFile::warn_of_repeats();
+  const Answer<int> status = cluster.call(client::ReportResult{job, has_repeats});
+  return status ? *status : report(status.error(), fmt::format("job {}", job.number));
+}
+
 // A job that is going to be refused must not cost its output file's contents.
 Answer<client::Done> ask_to_start_detached(client::Client& cluster, const client::StartJob& request) {
   std::error_code error;
@@ -139,7 +147,7 @@ std::optional<JobRecord> Foreground::await_fate(int status) {
     if (!listed && is_retryable(listed.error().error) && !cluster_.is_out_of_touch()) continue;
     if (!listed || listed->rows.empty() || was_interrupted_) break;
     const JobRecord& record = listed->rows.front().record;
-    const bool is_held = record.is_lost_with_retries() && record.is_stopped();
+    const bool is_held = record.awaits_successor() && record.is_stopped();
     if (!record.is_owed_rerun() && !is_held) return record;
     if (is_held && !std::exchange(has_warned, true))
       warn(fmt::format("the job is stopped: 'vp kill -s CONT --job {}' lets it run again", job_->number));
@@ -222,8 +230,10 @@ int Foreground::run_attempts(client::StartJob request, Keys keys, client::Client
     const int status = self.run_to_end();
     const bool may_have_retries = request.retries > 0 || request.follows;
     const std::optional<JobRecord> lost = may_have_retries ? self.await_fate(status) : std::nullopt;
-    if (!lost || !self.should_run_again(*lost)) return result.judge(status);
+    if (!lost || !self.should_run_again(*lost))
+      return request.checks_result && status == 0 ? report_result(**cluster, *self.job_, result) : status;
     if (lost->has_lasting_output) result.note_next_attempt();
+    request.checks_result = result.has_several_attempts();
     options.passport = (*cluster)->passport();
     last_flag = std::move(self.flag_);
     request.follows = {lost->id, self.token_};

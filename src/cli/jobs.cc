@@ -41,10 +41,8 @@ void print_jobs(const std::vector<client::JobRow>& rows, const Layout& layout) {
     table.add({job.id.number,
                unless_empty(job.name),
                user_name(job.uid),
-               job.ended             ? "finished"
-               : job.has_not_begun() ? "queued"
-                                     : "running",
-               job.ended ? Cell(job.exit_code()) : Cell(),
+               job.state_name(),
+               job.is_settled() ? Cell(job.exit_code()) : Cell(),
                unless_empty(job.ended ? job.status->reason() : ""),
                activity ? number(activity->queued) : Cell(),
                number(total.done),
@@ -86,8 +84,7 @@ client::Answer<bool> has_ended_for_good(JobId job) {
   return client::ask(client::FindLatestAttempt{job})
       .and_then([](JobId latest) { return client::ask(client::ListJobs{latest}); })
       .map([](const client::ListJobs::Reply& listed) {
-        const JobRecord& latest = listed.rows.at(0).record;
-        return latest.ended && !latest.successor && !latest.awaits_successor();
+        return listed.rows.at(0).record.state() == JobState::finished;
       });
 }
 

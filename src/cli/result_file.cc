@@ -57,14 +57,12 @@ bool ResultFile::has_repeats() const {
   return file.bad();
 }
 
-int ResultFile::judge(int status) const {
-  if (status != 0 || starts_.size() < 2 || !has_repeats()) return status;
+void ResultFile::warn_of_repeats() {
   std::error_code error;
   warn(
       fmt::format("{} holds repeated output, since a lost attempt's could not be told from that of its "
                   "finished frames: use >> for a log",
                   printable(std::filesystem::read_symlink(own_stdout, error).native())));
-  return 1;
 }
 
 }  // namespace vproc::cli

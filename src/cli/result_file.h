@@ -14,11 +14,11 @@ class ResultFile {
 
   bool exists() const { return !starts_.empty(); }
   void note_next_attempt();
-  int judge(int status) const;  // Gives the job's status, and says why if that is another.
+  bool has_several_attempts() const { return starts_.size() > 1; }
+  bool has_repeats() const;
+  static void warn_of_repeats();
 
  private:
-  bool has_repeats() const;
-
   std::vector<off_t> starts_;  // Of each attempt's output that is there.
 };
 

@@ -104,6 +104,7 @@ struct StartJob {
   bool allows_loss = false;         // As in JobRecord.
   bool may_overlap = false;         // As in JobRecord.
   std::vector<Prerequisite> after;  // For a detached job.
+  bool checks_result = false;       // With `follows`: the client will send ReportResult.
 
   bool has_attempts() const { return has_retry_option || retries > 0 || attempt > 1 || !after.empty(); }
 };
@@ -130,6 +131,15 @@ struct MayOverlap {
   static constexpr std::string_view name = "may overlap";
   using Reply = bool;
   JobId job;
+};
+
+// From the client of a job that has ended: see cli/result_file.h. The status is not final until this is
+// stored.
+struct ReportResult {
+  static constexpr std::string_view name = "report result";
+  using Reply = int;  // The job's exit code.
+  JobId job;
+  bool has_repeats = false;
 };
 
 // Takes the job over from its last client, and is answered as StartJob is. Repeat it after `unavailable`.
@@ -229,7 +239,9 @@ struct ExplainJob {
   static constexpr Duration patience = 150ms;  // With each node of the job.
   using Reply = std::string;
   JobId job;
-  bool only_silence = false;  // The phrase is empty unless silent nodes are all that it waits for.
+  // For a caller that has sent it SIGKILL. The phrase is empty unless silent nodes are all that it waits for,
+  // and is given only once the kill is on the job's record.
+  bool only_silence = false;
 };
 
 // For a job whose first client's stdout is a pipe: looks for a process whose node may yet write to that.

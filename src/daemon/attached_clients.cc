@@ -419,10 +419,10 @@ void AttachedClients::note_exit(const Session& witness, const ClientCall<client:
 // For a job whose client has exited. Unless another takes it over, nobody is left to run it again.
 void AttachedClients::forgo_next_attempt(const JobRecord& job) {
   const std::pair exited(job.id, job.client.session);
-  if (job.retries == 0 || !exited_.insert(exited).second) return;
+  if ((job.retries == 0 && job.result_check != ResultCheck::due) || !exited_.insert(exited).second) return;
   ledger_.await_end(job.id, [this, exited](Result<JobRecord> ended) {
     exited_.erase(exited);
-    if (!ended || !ended->is_lost_with_retries() || ended->client.session != exited.second) return;
+    if (!ended || ended->is_settled() || ended->client.session != exited.second) return;
     abandon(*ended, "");
   });
 }
@@ -469,7 +469,7 @@ void AttachedClients::abandon(JobRecord job, std::string_view why) {
     return;
   }
   if (job.ended) {
-    job.call_off_rerun();
+    job.give_up_client();
     return ledger_.amend(job);
   }
   if (!why.empty()) {

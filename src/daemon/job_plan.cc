@@ -71,6 +71,7 @@ constexpr auto fields<StartJob> = std::tuple{
     Field{100, &StartJob::allows_loss},
     NotStored{140, &StartJob::after},
     Field{130, &StartJob::may_overlap},
+    NotStored{210, &StartJob::checks_result},
 };
 template <>
 constexpr auto fields<JobPlan> = std::tuple{
@@ -96,6 +97,7 @@ constexpr auto fields<JobPlan> = std::tuple{
     Field{160, &JobPlan::ticket_stamp},
     Field{200, &JobPlan::model_log_since_ns},
     NotStored{201, &JobPlan::model_log},
+    NotStored{210, &JobPlan::begun_by},
 };
 
 }  // namespace vproc::stored
@@ -171,7 +173,11 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   // Daemons that stop in turn may end any number of attempts.
   const std::uint32_t used = ended.has_notice(ended_by_stop) || ended.has_not_begun() ? 0 : 1;
   plan->request.retries = ended.is_being_resumed() ? plan->first_retries : ended.retries - used;
-  if (ended.has_not_begun()) plan->request.after = *ended.after;
+  plan->request.after = ended.after.or_blank();
+  for (Prerequisite& prerequisite : plan->request.after)
+    prerequisite.was_met |= ended.readiness == Readiness::begun;
+  if (!ended.script_copy.value_or("").empty()) plan->script_copy = *ended.script_copy;
+  plan->begun_by = ended.is_being_resumed() ? std::optional(ended.resumer.value_or(ended.uid)) : std::nullopt;
   if (!ended.has_not_begun() || ended.is_being_resumed()) ++plan->request.attempt;
   plan->awaits_directory = ended.background && !ended.is_being_resumed();
   plan->settings = ended.settings;

@@ -21,7 +21,8 @@ namespace {
 
 using namespace client;
 
-constexpr Duration patience_with_killed_writes = 3s;
+constexpr Duration patience_at_gate = 3s;  // Of a first attempt, whose user waits for the answer.
+constexpr Duration pause_at_gate = 50ms;
 constexpr Duration ledger_patience = 10s;
 constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
 constexpr Duration patience_with_gateway = 2s;
@@ -157,11 +158,21 @@ constexpr const char* too_long_to_keep =
 JobPlan plan_first_attempt(const Session& session, StartJob request, const ProgramNeeds& usual_needs) {
   JobPlan plan{session.caller(), std::move(request), "", usual_needs};
   plan.was_operator = session.is_operator();
+  plan.begun_by = session.caller().uid;
   const std::optional<std::string>& script = plan.request.launch.script;
   if (plan.request.has_attempts() && script) plan.script_copy = shell::name_of_copy("script", *script);
   const std::string& input = plan.request.launch.input;
   if (!input.empty()) plan.input_copy = shell::name_of_copy("input", input);
   return plan;
+}
+
+Gate::Entrant entrant_after(const JobRecord& last, const JobPlan& next) {
+  return {last.is_being_resumed() ? Gate::Entrant::Kind::resumed : Gate::Entrant::Kind::automatic,
+          next.caller.uid,
+          {next.caller.gid, next.caller.groups},
+          next.request.command,
+          next.request.launch.directory,
+          &last};
 }
 
 // A node that is kept from work by its mounts may lack the farm's `scratch`.
@@ -215,6 +226,9 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::settle_start);
   serve(sessions, &JobService::may_overlap);
   sessions.limit_each_user<MayOverlap>(most_waits_per_user);
+  serve(sessions, &JobService::report_result);
+  sessions.limit_each_user<ReportResult>(most_waits_per_user);
+  gate_.add(std::bind_front(&JobService::bar_for_want_of_node, this));
   serve(sessions, &JobService::find_latest);
   sessions.limit_each_user<FindLatestAttempt>(most_waits_per_user);
   serve(sessions, &JobService::confirm_control);
@@ -306,34 +320,39 @@ void JobService::judge_start(Session& session, client::JudgeStart request,
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (starts_expected_ != 0) --starts_expected_;
   if (request.follows) return start_next_attempt(session, std::move(request), call);
-  start_after_killed_jobs(node_.timers().now() + patience_with_killed_writes, session, std::move(request),
-                          call);
+  start_through_gate(node_.timers().now() + patience_at_gate, session, std::move(request), call);
 }
 
-void JobService::start_after_killed_jobs(Instant until, Session& session, StartJob request,
-                                         const ClientCall<StartJob>& call) {
-  const std::optional<JobId> job =
-      find_killed_job(session.caller().uid, request.command, request.launch.directory);
-  if (!job) return start_first_attempt(session, std::move(request), call);
-  ledger_.get(*job, ledger_patience, [=, this, &session](const Result<JobRecord>& killed) {
-    if (!call.is_open()) return;  // `session` may be gone.
-    if (!killed && is_retryable(killed.error())) return fail_to_find(call, killed.error());
-    if (!killed || !awaits_writes(*killed)) {
-      forget_killed_job(*job);
-      return start_after_killed_jobs(until, session, request, call);
-    }
-    if (node_.timers().now() > until) {
-      return call.fail(
-          Error::refused,
-          fmt::format("job {0} had the same command or directory, and its writes could spoil this one's, "
-                      "since they still wait for a file server: 'vp jobs {0}' names the node",
-                      job->number));
-    }
-    second_looks_.emplace_back([=, this, &session] {
-      if (call.is_open()) start_after_killed_jobs(until, session, request, call);
-    });
-    second_look_timer_.set_within(100ms);
+void JobService::start_through_gate(Instant until, Session& session, StartJob request,
+                                    const ClientCall<StartJob>& call) {
+  const Caller& user = session.caller();
+  const std::optional<Gate::Bar> bar = gate_.ask({Gate::Entrant::Kind::submitted,
+                                                  user.uid,
+                                                  {user.gid, user.groups},
+                                                  request.command,
+                                                  request.launch.directory});
+  if (!bar) return start_first_attempt(session, std::move(request), call);
+  if (bar->is_final) return call.fail(Error::refused, bar->reason);
+  if (node_.timers().now() > until)
+    return call.fail(Error::refused, "it would have to wait for " + bar->reason);
+  second_looks_.emplace_back([=, this, &session] {
+    if (call.is_open()) start_through_gate(until, session, request, call);  // Or `session` may be gone.
   });
+  second_look_timer_.set_within(pause_at_gate);
+}
+
+// A client tries another node by itself. A drain moves a queued job, or else waits for it.
+std::optional<Gate::Bar> JobService::bar_for_want_of_node(const Gate::Entrant& entrant) {
+  const bool is_queued = entrant.kind == Gate::Entrant::Kind::queued;
+  if (entrant.record == nullptr || !entrant.record->background) return std::nullopt;
+  const Roster& roster = node_.roster();
+  if (is_queued ? roster.find(roster.here())->takes_work : roster.is_open(roster.here())) return std::nullopt;
+  const NodeId peer = node_.balance().placer().next_peer();
+  if (peer == no_node) return Gate::Bar{"a node that takes work"};
+  if (!is_queued) return std::nullopt;  // It is sent off before it runs.
+  node_.kernel().migrate(root_uid, leader_of(entrant.record->id), peer, [](const MoveResult&) {});
+  return Gate::Bar{
+      fmt::format("node {} to take work again, or the job to leave it", number_of(roster.here()))};
 }
 
 void JobService::start_first_attempt(Session& session, StartJob request, const ClientCall<StartJob>& call) {
@@ -357,8 +376,7 @@ void JobService::may_overlap(Session& session, MayOverlap request, const ClientC
         if (!job->may_overlap || job->background || job->ended || !job->is_lost_with_retries())
           return call.fail(Error::refused);
         if (job->is_stopped()) return call.reply(false);
-        reruns_.sweep_for_overlap(
-            *job, [this, call, lost = *job](bool is_swept) { call.reply(is_swept && !awaits_writes(lost)); });
+        reruns_.sweep_for_overlap(*job, [call](bool is_swept) { call.reply(is_swept); });
       });
 }
 
@@ -374,30 +392,35 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
             ClientToken{lost->client.session} != token)
           return call.fail(Error::refused, "its last attempt has been killed, or was another client's");
         if (lost->is_stopped()) return call.fail(Error::unavailable, "its last attempt has been stopped");
-        if (lost->ended && awaits_writes(*lost)) {
-          second_looks_.emplace_back([=, this, &session] {
-            if (call.is_open()) start_next_attempt(session, request, call);
-          });
-          return second_look_timer_.set_within(200ms);
-        }
         auto plan = plan_next_attempt(*lost);
         if (!plan) return call.fail(Error::refused, plan.error());
+        std::optional<Gate::Bar> bar;
         if (session.caller().uid == plan->caller.uid) {
           keep_only_groups_of(session.caller(), plan->caller);
           const auto objection = objection_to_account(
               plan->caller, session.is_operator(), room::account_name(lost->account), node_.roster().view());
-          if (objection && objection->error == Error::not_permitted) {
-            lost->drop_secrets();
-            lost->notices.add({std::string(cannot_run_again) + objection->message, true});
-            lost->call_off_rerun();
-            ledger_.amend(*lost);
-            return call.fail(Error::refused, objection->message);
-          }
+          if (objection && objection->error == Error::not_permitted) bar = {objection->message, true};
+        }
+        if (!bar) bar = gate_.ask(entrant_after(*lost, *plan));
+        if (bar && bar->is_final) {
+          lost->drop_secrets();
+          lost->notices.add({std::string(cannot_run_again) + bar->reason, true});
+          lost->call_off_rerun();
+          ledger_.amend(*lost);
+          return call.fail(Error::refused, bar->reason);
+        }
+        if (bar) {
+          second_looks_.emplace_back([=, this, &session] {
+            if (call.is_open()) start_next_attempt(session, request, call);
+          });
+          return second_look_timer_.set_within(pause_at_gate);
         }
         StartJob& next = plan->request;
         next.client = request.client;
         next.layout = request.layout;
         next.logs = request.logs;
+        next.follows = request.follows;
+        next.checks_result = request.checks_result;
         next.has_terminal = request.has_terminal;
         const bool is_from_afar = (session.is_remote() || request.launch.host != next.launch.host) &&
                                   next.launch.host != host_.name;
@@ -410,6 +433,30 @@ void JobService::start_next_attempt(Session& session, StartJob request, const Cl
           ledger_.amend(*lost, [this, id = lost->id, successor] { steering_.pass_on(id, *successor); });
         }
       });
+}
+
+// Invariant: once a client has been given up, no attempt of its runs. The status was final if that was stored
+// before the successor was. So we store the successor, and then read.
+void JobService::begin_unless_given_up(JobId lost, JobId next, const std::string& tie) {
+  const auto decide = [=, this](const Result<JobRecord>& last) {
+    if (!last || !last->is_client_given_up) return begin(next, tie);
+    RARE("a client asks for the next attempt as it is given up");
+    node_.kernel().add_notice(next, {"the job is not run again, since its client was away for too long"});
+    node_.kernel().cancel_start(next, Status::exited(last->exit_code()));
+  };
+  ledger_.amend({.id = lost, .successor = next}, [=, this] { ledger_.await_client(lost, {}, decide); });
+}
+
+void JobService::report_result(Session& session, ReportResult request, const ClientCall<ReportResult>& call) {
+  ledger_.get(request.job, ledger_patience, [=, this, caller = session.caller()](Result<JobRecord> job) {
+    if (!job) return fail_to_find(call, job.error());
+    if (!caller.may_control(job->uid)) return call.fail(Error::not_permitted);
+    if (!job->ended) return call.fail(Error::refused, "it has not ended");
+    if (job->result_check != ResultCheck::due) return call.reply(job->exit_code());
+    job->result_check = ResultCheck::done;
+    if (request.has_repeats) job->notices.add({"its client's stdout holds a lost attempt's output as well"});
+    ledger_.amend(*job, [call, code = job->exit_code()] { call.reply(code); });
+  });
 }
 
 std::optional<Failure> JobService::objection_to_starting(const Session& session, Uid user) {
@@ -461,7 +508,9 @@ std::optional<JobId> JobService::start_planned(Session& session, JobPlan plan, b
     return job->id;
   }
   JobRecord record = open(*job, AttachedClients::attacher(session, request.client),
-                          [this, tie, id = job->id] { begin(id, tie); });
+                          [this, tie, id = job->id, follows = request.follows] {
+                            follows ? begin_unless_given_up(follows->first, id, tie) : begin(id, tie);
+                          });
   record.drop_secrets();
   give_job(session, record, static_cast<std::uint64_t>(request.client));
   clients_.attach(session, record, call.as<AttachJob>());
@@ -491,6 +540,10 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                 .allows_loss = request.allows_loss};
   job.may_overlap = request.may_overlap && request.has_attempts();
   job.overlapped = plan.overlapped;
+  job.begun_by = plan.begun_by;
+  if (request.follows && request.checks_result) job.result_check = ResultCheck::due;
+  const bool copies_script = plan.lacks_script();
+  if (copies_script) job.script_copy.emplace();
   if (plan.has_jury) plan.model_log_since_ns = 0;  // A client may run it again through another node.
   job.model_log = plan.model_log;
   if (plan.model_log_since_ns == 0 && request.has_attempts() && streams_.are_machines_apart() &&
@@ -546,8 +599,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
   if (has_prologue)
-    add_prologue(request, has_default_output, has_input || request.launch.lacks_input, plan.awaits_directory,
-                 plan.other_seats);
+    add_prologue(request, {has_default_output, has_input || request.launch.lacks_input, plan.awaits_directory,
+                           copies_script, plan.other_seats});
 
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
@@ -634,7 +687,8 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   auto plan = plan_next_attempt(ended);
   if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, plan.error()});
   const PresentRights::Standing standing = rights_.bring_up_to_date(plan->caller, ended);
-  if (standing.is_in_doubt) return tl::unexpected(Reruns::Refusal{Error::unavailable});
+  if (standing.is_in_doubt)
+    return tl::unexpected(Reruns::Refusal{Error::unavailable, "its user's account to be found"});
   if (standing.ban) return tl::unexpected(Reruns::Refusal{Error::refused, *standing.ban});
   const auto objection = objection_to_account(plan->caller, standing.is_operator,
                                               room::account_name(ended.account), node_.roster().view());
@@ -646,16 +700,10 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   if (ended.is_being_resumed() && is_former_operator && plan->settings.priority.value > 0)
     plan->settings.apply({.priority = 0}, steering_.next_revision(ended));
   plan->overlapped = reruns_.unfinished_attempts(ended);
-  const auto has_left_writes = [this](JobId earlier) {
-    const JobRecord* record = ledger_.find_as_first(earlier);
-    return record != nullptr && record->ended && awaits_writes(*record);
-  };
-  if (std::ranges::any_of(ended.overlapped, has_left_writes) || awaits_writes(ended))
-    return tl::unexpected(Reruns::Refusal{Error::unavailable, "its last attempt's writes have not landed"});
+  if (const std::optional<Gate::Bar> bar = gate_.ask(entrant_after(ended, *plan)))
+    return tl::unexpected(Reruns::Refusal{bar->is_final ? Error::refused : Error::unavailable, bar->reason});
   const StartJob& request = plan->request;
   const Roster& roster = node_.roster();
-  if (!roster.is_open(roster.here()) && node_.balance().placer().next_peer() == no_node)
-    return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node takes work now"});
   // A job whose first process is tied to its machine must begin there. One that only uses `local_places` goes
   // home by itself.
   const std::string& home = plan->submitted_on.value_or("").empty() ? plan->home : *plan->submitted_on;
@@ -665,7 +713,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
                                         (host_.places.ties(output) && !host_.places.is_at_home(output)));
   const NodeId at_home = is_tied ? roster.peer_on(home, ended.id.number) : no_node;
   if (is_tied && at_home == no_node)
-    return tl::unexpected(Reruns::Refusal{Error::unavailable, "no node of its machine takes work now"});
+    return tl::unexpected(Reruns::Refusal{Error::unavailable, "a node of its own machine that takes work"});
   if (!is_tied && streams_.are_machines_apart()) plan->other_seats = seats_for(ended.id, roster.view());
   auto job = create(*plan, /*is_from_afar=*/false, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
@@ -868,11 +916,23 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
   });
 }
 
-void JobService::explain_job(Session&, ExplainJob request, const ClientCall<ExplainJob>& call) {
+// A node that is cut off finds all others silent, and its signals die with it.
+void JobService::explain_kill(const Session& session, JobId job, const ClientCall<ExplainJob>& call) {
+  const auto explained = [=, this, caller = session.caller()](const std::string& silent) {
+    if (silent.empty()) return call.reply(silent);
+    ledger_.get(job, ledger_patience, [=, this](const Result<JobRecord>& record) {
+      if (!record) return fail_to_find(call, record.error());
+      if (!caller.may_control(record->uid)) return call.fail(Error::not_permitted);
+      if (record->ended || record->kill_after) return call.reply(silent);
+      ledger_.amend({.id = record->id, .kill_after = WallTime()}, [call, silent] { call.reply(silent); });
+    });
+  };
+  explain_silence(node_.roster(), node_.kernel(), job, ExplainJob::patience, explained);
+}
+
+void JobService::explain_job(Session& session, ExplainJob request, const ClientCall<ExplainJob>& call) {
   if (!is_valid(request.job.origin())) return call.fail(Error::invalid);
-  if (request.only_silence)
-    return explain_silence(node_.roster(), node_.kernel(), request.job, ExplainJob::patience,
-                           [call](const std::string& nodes) { call.reply(nodes); });
+  if (request.only_silence) return explain_kill(session, request.job, call);
   struct Causes {
     std::string delay, stall;
   };
@@ -894,7 +954,7 @@ void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call
   await_last_attempt(request.job, call);
 }
 
-void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call, bool was_stopped) {
+void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) {
   const auto cancel_with_call = [this, call](Ledger::Token question) {
     call.on_abandoned([this, question] { ledger_.cancel(question); });
   };
@@ -904,21 +964,8 @@ void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call, 
     tell_of_end(*ended, call, node_.timers().now() + patience_with_gateway);
   };
   cancel_with_call(ledger_.await_end(job, [=, this](Result<JobRecord> ended) {
-    if (!ended || !ended->awaits_successor()) return go_on(std::move(ended));
-    if (ended->background) return cancel_with_call(ledger_.await_rerun(ended->id, go_on));
-    const bool was_continued = was_stopped && !is_held_by_stop(*ended);
-    if (!was_continued && !may_client_return(*ended, ledger_.options())) return go_on(std::move(ended));
-    const Ledger::Token question = ledger_.await_rerun(ended->id, [call, go_on](Result<JobRecord> settled) {
-      call.on_abandoned(nullptr);  // That ends the timer.
-      go_on(std::move(settled));
-    });
-    const auto look_again =
-        std::make_shared<Timer>(node_.timers(), [=, this, is_held = is_held_by_stop(*ended)] {
-          ledger_.cancel(question);
-          await_last_attempt(job, call, is_held);
-        });
-    look_again->set(ledger_.options().silent_window);
-    call.on_abandoned([this, question, look_again] { ledger_.cancel(question); });
+    if (!ended || ended->is_settled()) return go_on(std::move(ended));
+    cancel_with_call(ledger_.await_rerun(ended->id, go_on));
   }));
 }
 

@@ -6,6 +6,7 @@
 #include "daemon/job_start.h"
 #include "daemon/listing_queue.h"
 #include "daemon/present_rights.h"
+#include "jobs/prerequisites.h"
 #include "jobs/progress_collector.h"
 #include "jobs/progress_reporter.h"
 #include "jobs/queue_waits.h"
@@ -35,16 +36,14 @@ class JobService {
   progress::Collector& collector() { return collector_; }
   Stalls& stalls() { return stalls_; }
   Reruns& reruns() { return reruns_; }
+  Gate& gate() { return gate_; }
+  Prerequisites& prerequisites() { return prerequisites_; }
 
   // The operator's needs for programs, and the folder that has the program `need`.
   void provide(ProgramNeeds needs, std::string folder_of_need, const net::Farm& farm);
   void check_rights(const AccessRules& rules) { rights_.heed(rules); }  // At each later attempt.
   // `start` is called for a job that is sure to need its agent here, while its record is being stored.
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
-  std::function<bool(const JobRecord& ended)> awaits_writes = [](const JobRecord&) { return false; };
-  std::function<std::optional<JobId>(Uid, std::string_view, std::string_view)> find_killed_job =
-      [](Uid, auto, auto) { return std::nullopt; };
-  std::function<void(JobId)> forget_killed_job;  // These three are as in KilledWrites.
 
  private:
   using Starter = std::pair<Uid, client::ClientToken>;
@@ -61,8 +60,8 @@ class JobService {
     return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
   }
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
-  void start_after_killed_jobs(Instant until, Session& session, client::StartJob request,
-                               const ClientCall<client::StartJob>& call);
+  void start_through_gate(Instant until, Session& session, client::StartJob request,
+                          const ClientCall<client::StartJob>& call);
   void start_first_attempt(Session& session, client::StartJob request,
                            const ClientCall<client::StartJob>& call);
   void start_next_attempt(Session& session, client::StartJob request,
@@ -70,6 +69,11 @@ class JobService {
   std::optional<client::Failure> objection_to_starting(const Session& session, Uid user);
   std::optional<JobId> start_planned(Session& session, JobPlan plan, bool is_from_afar,
                                      const ClientCall<client::StartJob>& call);
+  void begin_unless_given_up(JobId lost, JobId next, const std::string& tie);
+  std::optional<Gate::Bar> bar_for_want_of_node(const Gate::Entrant& entrant);
+  void report_result(Session& session, client::ReportResult request,
+                     const ClientCall<client::ReportResult>& call);
+  void explain_kill(const Session& session, JobId job, const ClientCall<client::ExplainJob>& call);
   tl::expected<JobRecord, client::Failure> create(JobPlan plan, bool is_from_afar,
                                                   const std::string& earlier_output = {});
   JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
@@ -100,7 +104,7 @@ class JobService {
   void explain_job(Session& session, client::ExplainJob request, const ClientCall<client::ExplainJob>& call);
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
   void tell_of_end(const JobRecord& job, const ClientCall<client::WaitJob>& call, Instant until);
-  void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call, bool was_stopped = false);
+  void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
   void list_now(client::ListJobs request, const ClientCall<client::ListJobs>& call,
                 const std::function<void()>& done);
@@ -128,13 +132,15 @@ class JobService {
   Stalls stalls_;
   AttachedClients clients_;
   SendOff send_off_;
+  Gate gate_;
+  Prerequisites prerequisites_{node_.timers(), node_.kernel(), ledger_, gate_};
   PresentRights rights_{node_.roster(), node_.timers(), ledger_};
   Reruns reruns_;
   Steering steering_{node_.timers(), ledger_, node_.room()};
   QueueWaits queue_waits_{node_.roster(), node_.timers(), node_.post(), node_.room()};
   progress::Reporter reporter_;
   progress::Collector collector_;
-  std::vector<std::function<void()>> second_looks_;  // At records that await word of output or of writes.
+  std::vector<std::function<void()>> second_looks_;  // At the gate, or at records that await word of output.
   Timer second_look_timer_{node_.timers(), [this] {
                              for (const auto& look : std::exchange(second_looks_, {})) look();
                            }};

@@ -28,6 +28,11 @@ constexpr std::string_view check_directory = R"sh(
   vpnotice -f "the job's directory, $1, cannot be found on node $(whereami): start it in a folder that the farm shares"
   exit 126
 })sh";
+// The job's own words are `-- FILE ARG...`.
+constexpr std::string_view copy_script = R"sh(
+vpscript "$4" || exit 127)sh";
+constexpr std::string_view pass_gate = R"sh(
+vpafter "$1" || exit 1)sh";
 constexpr std::string_view use_default_file = R"sh(
 shift 2; set -- "" "vp-$$.out" "$@")sh";
 constexpr std::string_view open_named_output = R"sh(
@@ -186,14 +191,18 @@ const std::string& physical_directory(const client::Launch& launch) {
   return is_known ? paths.front() : launch.directory;
 }
 
-void add_prologue(client::StartJob& request, bool has_default_output, bool has_input, bool awaits_directory,
-                  const std::vector<NodeId>& other_seats) {
+void add_prologue(client::StartJob& request, const Prologue& steps) {
+  const auto& [has_default_output, has_input, awaits_directory, copies_script, other_seats] = steps;
   std::string nodes;
   for (const NodeId node : other_seats) nodes += ' ' + std::to_string(number_of(node));
-  std::string script(request.after.empty() ? "" : "vpafter || exit 1");
+  std::string script;
+  // `vp resume` waits for the copy, so that is taken before the wait for other jobs.
+  if (copies_script && !awaits_directory) script.append(check_directory).append(copy_script);
+  if (!request.after.empty() || (copies_script && !awaits_directory)) script += pass_gate;
   if (awaits_directory || !request.after.empty())
     script += absl::StrReplaceAll(std::string(await_directory), {{"{nodes}", nodes}});
   script += check_directory;
+  if (copies_script && awaits_directory) script.append(copy_script).append(pass_gate);
   if (request.detached && request.output.empty()) script += use_default_file;
   if (request.detached) {
     script += has_default_output ? open_default_output : open_named_output;

@@ -39,8 +39,13 @@ std::vector<std::string> take_names_in_tmp(client::Launch& launch, const HostFac
 // Makes the first process check its directory wherever it starts, and open a detached job's output file. If
 // it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.
 // A file that the user has not named is opened with care, since others can foresee its name.
-void add_prologue(client::StartJob& request, bool has_default_output, bool has_input, bool awaits_directory,
-                  const std::vector<NodeId>& other_seats);
+struct Prologue {
+  bool has_default_output = false, has_input = false;
+  bool awaits_directory = false;
+  bool copies_script = false;
+  std::vector<NodeId> other_seats;  // Where it looks for its directory.
+};
+void add_prologue(client::StartJob& request, const Prologue& steps);
 
 // What the client has found out for the first process. One with a prologue may start on another machine.
 Briefing take_briefing(client::Launch& launch, bool has_prologue);

@@ -74,7 +74,10 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
               .keepers = &keepers_,
               .likeness = &likeness_,
               .local_tmp = std::bind_front(&NeedFolders::provide, &need_folders_),
-              .may_begin = std::bind_front(&Prerequisites::poll, &prerequisites_),
+              .may_begin =
+                  [this](Vproc& first, std::string_view directory, std::string_view script_copy) {
+                    return clients_.jobs().prerequisites().poll(first, directory, script_copy);
+                  },
               .survivors = &survivors_}),
       pen_(loop, std::bind_front(&Node::submit, &node_), config.history, config.history_key,
            [](std::string_view trouble) { spdlog::error("the history is not being written: {}", trouble); }),
@@ -128,13 +131,11 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
     keepers_.hooks().ending = std::bind_front(&KilledWrites::on_leaving, &killed_writes_);
   node_.room().kept_holds().await_last_attempt = std::bind_front(await_last_attempt, std::ref(ledger_));
   keepers_.hooks().started = [this] { on_new_agent(); };
-  clients_.jobs().awaits_writes = std::bind_front(&KilledWrites::hold_back_successor, &killed_writes_);
-  clients_.jobs().find_killed_job = std::bind_front(&KilledWrites::find_obstacle, &killed_writes_);
+  clients_.jobs().gate().add(std::bind_front(&KilledWrites::bar_to, &killed_writes_));
   killed_writes_.directory_of = [](const JobRecord& job) {
     const std::optional<JobPlan> plan = decode_stored_plan(job.plan);
     return plan ? std::optional(plan->request.launch.directory) : std::nullopt;
   };
-  clients_.jobs().forget_killed_job = std::bind_front(&KilledWrites::forget, &killed_writes_);
   farm_.answer_for(folders);
   farm_.edit_records_by(std::bind_front(&MembershipThread::edit_record, &membership));
   if (!config.history.empty()) {

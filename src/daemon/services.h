@@ -20,7 +20,6 @@
 #include "jobs/killed_writes.h"
 #include "jobs/ledger.h"
 #include "jobs/need_folders.h"
-#include "jobs/prerequisites.h"
 #include "jobs/receipts.h"
 #include "keeper/keepers.h"
 #include "likeness/likeness.h"
@@ -84,7 +83,6 @@ class Services {
   Ledger ledger_;
   ScratchFolders scratch_;
   NeedFolders need_folders_;
-  Prerequisites prerequisites_{node_.timers(), node_.kernel(), ledger_};
   KilledWrites killed_writes_{node_.roster(), node_.timers(),
                               node_.post(),   node_.kernel(),
                               ledger_,        std::bind_front(&files::MountFlushes::flush, &flushes_)};

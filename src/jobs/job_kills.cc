@@ -12,6 +12,13 @@ constexpr Duration patience_with_store = 30s;
 
 bool is_job_control(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
 
+// Only the ledger knows whether another attempt runs beside the one that was named, and such a signal is not
+// sent on once its caller has been answered.
+bool is_for_every_attempt(Scope target, int signal) {
+  return target.kind == Scope::Kind::job && signal != 0 && !JobKills::ends_job(signal) &&
+         !is_job_control(signal);
+}
+
 // Only such a call may be repeated long afterwards.
 bool is_named(RequestId id, int signal) { return id.sequence == Marks::named_call && signal != 0; }
 
@@ -35,7 +42,9 @@ void JobKills::Call::note(Result<> outcome) {
 void JobKills::Call::answer_if_known() {
   const bool may_be_elsewhere =
       !result && result.error() == Error::no_such_process && kill.target.kind == Scope::Kind::job;
-  if (done && is_delivered && earlier_attempts == 0 && (is_followed || (is_late && !may_be_elsewhere)))
+  const int signal = kill.info.signal;
+  const bool needs_ledger = may_be_elsewhere || is_for_every_attempt(kill.target, signal);
+  if (done && is_delivered && earlier_attempts == 0 && (is_followed || (is_late && !needs_ledger)))
     std::exchange(done, nullptr)(result);
 }
 
@@ -55,8 +64,8 @@ void JobKills::kill(RequestId id, const Kill& kill, Done done) {
     call->note(delivery);
     call->is_delivered = true;
     const bool has_missed = !delivery && delivery.error() == Error::no_such_process;
-    if (is_job_control(signal) || (!ends_job(signal) && (has_missed || is_named(call->id, signal)) &&
-                                   call->kill.target.kind == Scope::Kind::job))
+    const bool may_be_elsewhere = signal == 0 && has_missed && call->kill.target.kind == Scope::Kind::job;
+    if (is_job_control(signal) || is_for_every_attempt(call->kill.target, signal) || may_be_elsewhere)
       return follow(call, listed_as(call->kill.target));
     call->is_followed |= !ends_job(signal);
     call->answer_if_known();
@@ -110,7 +119,8 @@ void JobKills::read(const CallPtr& call, JobId attempt, bool may_toggle) {
     if (record) return on_record(call, std::move(*record), may_toggle);
     if (!is_retryable(record.error()) || patience == endless_patience) return finish(call);
     call->is_late = true;
-    if (was_late && may_toggle) call->result = fail(Error::outcome_unknown);
+    const bool is_in_doubt = may_toggle || is_for_every_attempt(call->kill.target, call->kill.info.signal);
+    if (was_late && is_in_doubt) call->result = fail(Error::outcome_unknown);
     if (was_late) call->note(fail(Error::outcome_unknown));
     call->is_followed = was_late;
     if (was_late || !may_toggle) call->answer_if_known();

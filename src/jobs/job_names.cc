@@ -8,7 +8,14 @@
 namespace vproc {
 namespace {
 
-bool is_unfinished(const JobsAttempts* job) { return !job->back().ended || job->back().is_owed_rerun(); }
+bool is_unfinished(const JobsAttempts* job) { return !job->back().is_settled(); }
+
+// The last attempt that a user has asked for.
+const JobRecord& last_requested(const JobsAttempts& job) {
+  std::size_t place = job.size() - 1;
+  while (place != 0 && job[place - 1].resumes % 2 == 0) --place;
+  return job[place];
+}
 
 tl::unexpected<std::string> ambiguous(std::string_view whose, const std::vector<const JobsAttempts*>& jobs) {
   constexpr std::size_t most_listed = 20;
@@ -35,7 +42,7 @@ std::vector<JobsAttempts> group_attempts(std::vector<JobRecord> records) {
     for (std::optional next = first.id; next && unplaced.contains(*next); next = attempts.back().successor)
       attempts.push_back(std::move(*unplaced.extract(*next).mapped()));
   }
-  std::ranges::stable_sort(jobs, {}, [](const JobsAttempts& job) { return job.back().started; });
+  std::ranges::stable_sort(jobs, &JobRecord::began_before, last_requested);
   return jobs;
 }
 
@@ -44,6 +51,9 @@ tl::expected<JobsAttempts, std::string> choose_named(const std::vector<JobsAttem
   for (const JobsAttempts& job : jobs) (job.back().uid == caller ? own : others).push_back(&job);
   std::ranges::copy_if(own, std::back_inserter(unfinished), is_unfinished);
   if (unfinished.size() > 1) return ambiguous("unfinished jobs of yours", unfinished);
+  // To have resumed an older job for a while does not take the name from a later one that is still at work.
+  if (!unfinished.empty() && own.back()->front().began_before(unfinished.front()->front()))
+    return *unfinished.front();
   if (!own.empty()) return *own.back();
   if (others.size() > 1) return ambiguous("jobs of other users", others);
   if (others.empty()) return tl::unexpected<std::string>("no job has that name");

@@ -11,7 +11,7 @@ namespace vproc {
 
 using JobsAttempts = std::vector<JobRecord>;  // Of one job, from the first to the latest. Never empty.
 
-// In the order in which their latest attempts began.
+// In the order in which they were last submitted or resumed. No automatic attempt changes it, nor any clock.
 std::vector<JobsAttempts> group_attempts(std::vector<JobRecord> records);
 
 // Of jobs that have one name, in that order: the caller's latest, or else the only one. The error lists the

@@ -11,7 +11,26 @@ constexpr std::string_view orphans_in_doubt =
     "the job is not given 0, since nobody is left to say whether node failure has killed a need that had no "
     "parent";
 
+constexpr std::string_view result_unchecked =
+    "the job is not given 0, since its client has gone without saying whether its stdout holds repeated "
+    "output";
+
 }  // namespace
+
+JobState JobRecord::state() const {
+  if (successor) return JobState::replaced;
+  if (!ended) return has_not_begun() ? JobState::queued : JobState::running;
+  if (awaits_successor()) {
+    if (is_stopped()) return JobState::stopped_between_attempts;
+    return background ? JobState::to_run_again : JobState::awaits_client;
+  }
+  return result_check == ResultCheck::due && exit_code() == 0 ? JobState::awaits_client : JobState::finished;
+}
+
+std::string_view JobRecord::state_name() const {
+  if (is_settled()) return "finished";
+  return has_not_begun() ? "queued" : "running";
+}
 
 bool JobRecord::awaits_word_of_output() const {
   return ended && !client_had_all_output && client.sequence == 1 && !client.is_detached() &&
@@ -59,6 +78,14 @@ void JobRecord::call_off_rerun() {
   if (is_being_resumed()) ++resumes;
 }
 
+void JobRecord::give_up_client() {
+  call_off_rerun();
+  is_client_given_up = true;
+  if (result_check != ResultCheck::due) return;
+  result_check = ResultCheck::done;
+  notices.add({std::string(result_unchecked)});
+}
+
 void JobRecord::drop_secrets() {
   plan.clear();
   submitted.clear();
@@ -83,6 +110,22 @@ void JobRecord::merge(const JobRecord& other) {
     may_overlap = other.may_overlap;
     overlapped = other.overlapped;
     after = other.after;
+    begun_by = other.begun_by;
+  }
+  ordinal = std::max(ordinal, other.ordinal);
+  script_copy = std::max(script_copy, other.script_copy);
+  barred_by = std::max(barred_by, other.barred_by);
+  result_check = std::max(result_check, other.result_check);
+  is_client_given_up |= other.is_client_given_up;
+  // Two may ask for a successor at once. The copy that has one says whose request it was made from.
+  const auto request = [](const JobRecord& of) {
+    return std::tuple(of.successor.has_value(), of.resumes, of.redos, static_cast<bool>(of.resumers_groups),
+                      of.resumers_groups.or_blank(), of.resumer);
+  };
+  if (request(other) > request(*this)) {
+    redos = other.redos;
+    resumers_groups = other.resumers_groups;
+    resumer = other.resumer;
   }
   readiness = std::max(readiness, other.readiness);
   model_log = std::max(model_log, other.model_log);
@@ -103,15 +146,6 @@ void JobRecord::merge(const JobRecord& other) {
     told_to_end_by->erase(told_to_end_by->begin());
   has_lasting_output |= other.has_lasting_output;
   stops = std::max(stops, other.stops);
-  const auto resumption = [](const JobRecord& of) {
-    return std::tuple(of.resumes, static_cast<bool>(of.resumers_groups), of.resumers_groups.or_blank(),
-                      of.resumer);
-  };
-  if (resumption(other) > resumption(*this)) {
-    resumers_groups = other.resumers_groups;
-    resumer = other.resumer;
-  }
-  if (std::tie(other.resumes, other.redos) > std::tie(resumes, redos)) redos = other.redos;
   resumes = std::max(resumes, other.resumes);
   if (other.first_input_from)
     first_input_from = std::min(*other.first_input_from, first_input_from.value_or(*other.first_input_from));
@@ -137,7 +171,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
   // A job in the background may yet be resumed.
   if (ended && (successor || (is_opened() && !background && !is_lost_with_retries()))) plan.clear();
-  if (plan.empty() || (ended && status == Status::exited(0))) submitted.clear();
+  if (plan.empty() || (ended && status == Status::exited(0) && !is_lost())) submitted.clear();
 }
 
 }  // namespace vproc

@@ -60,6 +60,7 @@ struct Prerequisite {
   static constexpr std::size_t most = 100;  // Of one job.
   JobId job;                                // Its latest attempt is meant.
   bool must_succeed = true;
+  bool was_met = false;  // For an earlier attempt. It then stays met once the other job's record has gone.
   bool operator==(const Prerequisite&) const = default;
 };
 
@@ -68,8 +69,23 @@ enum class Readiness : std::uint8_t {
   queued,
   called_off,  // It is still queued, but has been told to end, so it is not replaced if it is lost.
   begun,
-  refused,  // A prerequisite's record has expired.
+  refused,  // By the gate, or since a prerequisite's record has expired.
 };
+
+// Of one attempt. It follows from what is stored alone, and no clock has a part in it.
+enum class JobState : std::uint8_t {
+  queued,  // It waits at the gate: see jobs/prerequisites.h.
+  running,
+  // In these three it has ended, and its status is not final.
+  to_run_again,
+  stopped_between_attempts,
+  awaits_client,  // To ask for the next attempt, or to say whether its stdout holds repeated output.
+  replaced,       // Its successor has the job's state. Some of its needs may still run.
+  finished,       // No attempt follows but by `vp resume`.
+};
+
+// Of a client's stdout that also holds an earlier attempt's output: see cli/result_file.h.
+enum class ResultCheck : std::uint8_t { none, due, done };
 
 // The texts of notices that `JobRecord` reads, besides those of vproc/notice.h. They are stored.
 inline constexpr std::string_view probably_killed_by_node_failure =
@@ -145,9 +161,24 @@ struct JobRecord {
   // until it has succeeded or has a successor.
   std::string submitted;
   ModelLogState model_log = ModelLogState::none;  // As this attempt and the earlier ones have left it.
+  // Its place among all attempts, by when the store first had each. 0 for those of earlier releases.
+  std::uint64_t ordinal = 0;
+  std::optional<Uid> begun_by;  // Who has submitted or resumed it. Empty for an automatic attempt.
+  // The name in `receipts` of the copy that this attempt has taken of its script. It is empty until it has.
+  std::optional<std::string> script_copy;
+  room::Revised<std::string> barred_by;  // What it waits for at the gate, or its next attempt does.
+  ResultCheck result_check = ResultCheck::none;
+  bool is_client_given_up = false;  // Since it ended. So its status may have been told as final.
 
   static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
+  JobState state() const;
+  // It has ended, and either has its successor or is finished.
+  bool is_settled() const { return ended && state() >= JobState::replaced; }
+  bool began_before(const JobRecord& other) const {
+    return std::tie(ordinal, started) < std::tie(other.ordinal, other.started);
+  }
+  std::string_view state_name() const;  // As users know it: queued, running or finished.
   // Its first process was lost, or has run its course though other work was.
   bool is_lost() const;
   bool has_not_begun() const { return after && readiness < Readiness::begun; }
@@ -174,6 +205,7 @@ struct JobRecord {
   }
   void note_successor(JobId next);
   void call_off_rerun();
+  void give_up_client();  // Of a job that `awaits_client`.
   void drop_secrets();  // The plan, the folder of receipts and the programs.
 
   bool has_notice(std::string_view text) const;

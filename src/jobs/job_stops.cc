@@ -48,7 +48,7 @@ void JobStops::read_record(const ConfirmationPtr& call, JobId attempt) {
     if (record->successor) return read_record(call, *record->successor);
     const bool may_have_missed_stop = call->is_stop && call->has_followed && !record->is_stopped();
     if (may_have_missed_stop && record->ended) return call->answer(fail(Error::outcome_unknown));
-    const bool is_last = !record->has_retries() || (record->ended && !record->awaits_successor());
+    const bool is_last = !record->has_retries() || record->is_settled();
     if (is_last && !may_have_missed_stop) return call->answer({});
     if (record->is_stopped() == call->is_stop) return await_store(call, *record);
     compare_with_leader(call, *record);

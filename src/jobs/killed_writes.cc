@@ -117,7 +117,7 @@ void KilledWrites::tell_all(JobId job) {
 
 void KilledWrites::note(const Warning& warning) {
   forget(warning.job);
-  if (warnings_.size() == most_warnings) warnings_.pop_front();
+  if (warnings_.size() == most_warnings) forget(warnings_.front().job);
   warnings_.push_back(warning);
 }
 
@@ -140,6 +140,7 @@ std::optional<JobId> KilledWrites::find_obstacle(Uid user, std::string_view comm
 }
 
 void KilledWrites::forget(JobId job) {
+  suspects_.erase(job);
   std::erase_if(warnings_, [&](const Warning& warning) { return warning.job == job; });
 }
 

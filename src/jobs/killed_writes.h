@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/lifetime.h"
+#include "jobs/gate.h"
 #include "jobs/ledger.h"
 #include "link/post.h"
 #include "vproc/kernel.h"
@@ -24,13 +25,8 @@ class KilledWrites {
   };
 
   void on_leaving(const Vproc& program);  // A real one, which is ending or moving.
-  // For the node that is to start the next attempt, which asks again until this is false.
-  // Of an attempt that has not ended, any node may have such writes.
-  bool hold_back_successor(const JobRecord& last);
-  // Such a job that holds back a new one. If its writes turn out to have landed,
-  // `forget` it and ask again.
-  std::optional<JobId> find_obstacle(Uid user, std::string_view command, std::string_view directory) const;
-  void forget(JobId job);
+  // An attempt waits for the writes of its job's earlier ones, and of killed jobs that were like it.
+  std::optional<Gate::Bar> bar_to(const Gate::Entrant& entrant);
 
  private:
   struct Ask;
@@ -55,6 +51,15 @@ class KilledWrites {
     bool follow_end = false;  // Of the job. Earlier ones say nothing of what was killed since.
     std::set<NodeId> nodes;
   };
+  struct Suspect {  // A job that there is a warning of, and that has held an attempt back.
+    std::optional<JobRecord> record;
+    bool is_being_read = false, is_unlisted = false;
+  };
+  // It is asked again until it is false. Of an attempt that has not ended, any node may have such writes.
+  bool hold_back_successor(const JobRecord& last);
+  std::optional<JobId> find_obstacle(Uid user, std::string_view command, std::string_view directory) const;
+  bool may_have_writes_out(JobId killed);
+  void forget(JobId job);
   void review_exits();
   void begin_flush(JobId job);
   void on_flushed(JobId job);
@@ -71,6 +76,7 @@ class KilledWrites {
   Flush flush_;
   std::map<JobId, Unflushed> unflushed_;
   std::map<JobId, Answers> landed_;
+  std::map<JobId, Suspect> suspects_;
   std::deque<std::pair<Instant, Pid>> ending_;  // Each is stuck if it is still here by then.
   std::deque<Warning> warnings_;                // The latest.
   std::deque<JobId> told_;                      // By this node, to all. Likewise.

@@ -264,7 +264,7 @@ Ledger::Token Ledger::Parts::ask_about_job(Question question, std::optional<Dura
   auto on_page = [done = std::move(done)](Result<JobPage> page) {
     if (!page) return done(fail(page.error()));
     // Of two jobs with one number, the later is meant.
-    done(std::ranges::max(page->records, {}, &JobRecord::started));
+    done(std::ranges::max(page->records, &JobRecord::began_before));
   };
   return query_sender.ask(question, patience, std::move(on_page), urgency);
 }
@@ -371,6 +371,11 @@ Ledger::Token Ledger::await_status(JobId job, Answer done) {
 
 Ledger::Token Ledger::await_rerun(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
+}
+
+Ledger::Token Ledger::await_script_copy(JobId job, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::script_copy, .job = job}, std::nullopt,
+                               std::move(done));
 }
 
 const JobRecord* Ledger::find_as_first(JobId job) const {

@@ -110,8 +110,8 @@ class Ledger {
   Token await_news(const JobRecord& known, Answer done);
   // Answers once the first process has a status, though others may outlive it.
   Token await_status(JobId job, Answer done);
-  // Answers once the job has ended, and either has its successor or will have none.
-  Token await_rerun(JobId job, Answer done);
+  Token await_rerun(JobId job, Answer done);        // Answers once the record `is_settled`.
+  Token await_script_copy(JobId job, Answer done);  // The same, or once it has no copy left to take.
   void cancel(Token token);
 
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again

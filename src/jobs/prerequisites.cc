@@ -2,16 +2,21 @@
 
 #include <fmt/format.h>
 
-#include "jobs/reruns.h"
-
 namespace vproc {
 namespace {
 
 constexpr Duration between_looks = 1s, patience_with_ledger = 10s;
+constexpr Duration first_pause_at_gate = 50ms;
+constexpr std::size_t longest_name_of_copy = 64;
+
+bool is_met(const Prerequisite& prerequisite, const JobRecord& latest) {
+  return latest.state() == JobState::finished && (!prerequisite.must_succeed || latest.exit_code() == 0);
+}
 
 }  // namespace
 
-std::optional<bool> Prerequisites::poll(Vproc& first) {
+std::optional<bool> Prerequisites::poll(Vproc& first, std::string_view directory,
+                                        std::string_view script_copy) {
   const JobId job = first.job().id;
   if (first.pid() != leader_of(job)) return true;
   const auto [entry, is_new] = watches_.try_emplace(job);
@@ -19,6 +24,8 @@ std::optional<bool> Prerequisites::poll(Vproc& first) {
   if (watch.verdict) return watches_.extract(entry).mapped().verdict;
   if (!is_new) return std::nullopt;
   watch.process = first.pid();
+  watch.directory = directory;
+  watch.script_copy = script_copy.substr(0, longest_name_of_copy);
   watch.pause.emplace(timers_, [this, job] { step(job); });
   step(job);
   return std::nullopt;
@@ -40,7 +47,10 @@ void Prerequisites::step(JobId job) {
 void Prerequisites::on_own_record(JobId job, const Result<JobRecord>& record) {
   Watch& watch = watches_.at(job);
   if (!record) return watch.pause->set(between_looks);
+  if (record->script_copy == "" && !watch.script_copy.empty())
+    return ledger_.amend({.id = job, .script_copy = watch.script_copy}, [this, job] { step(job); });
   if (!record->has_not_begun()) return tell(job, record->readiness != Readiness::refused);
+  watch.own = *record;
   watch.after = *record->after;
   step(job);
 }
@@ -50,31 +60,66 @@ void Prerequisites::on_own_record(JobId job, const Result<JobRecord>& record) {
 void Prerequisites::on_prerequisite(JobId job, const Result<JobRecord>& record) {
   Watch& watch = watches_.at(job);
   Prerequisite& prerequisite = watch.after[watch.next];
-  if (!record && !is_retryable(record.error())) {
-    JobRecord news{.id = job, .readiness = Readiness::refused};
-    news.notices.add(
-        {fmt::format("the job has not run, since the record of job {}, for which it waited, has expired",
-                     prerequisite.job.number)});
-    return decide(news);
-  }
+  const bool has_expired = !record && !is_retryable(record.error());
+  if (has_expired && !prerequisite.was_met)
+    return refuse(
+        job, fmt::format("the record of job {}, for which it waited, has expired", prerequisite.job.number));
   if (record && record->successor) {
     prerequisite.job = *record->successor;
     watch.met = 0;
     return step(job);
   }
-  if (!record || !is_met(prerequisite, *record)) {
+  if (!has_expired && (!record || !is_met(prerequisite, *record))) {
+    prerequisite.was_met &= !record;
     watch.met = 0;
+    watch.first_barred.reset();
+    note_bar(watch, "");
     return watch.pause->set(between_looks);
   }
-  if (++watch.met == 2 * watch.after.size() - 1) return decide({.id = job, .readiness = Readiness::begun});
+  // One that was called off in the queue hands its place on, so that a chain keeps its order.
+  if (record && !prerequisite.must_succeed && record->after && record->readiness != Readiness::begun &&
+      watch.called_off.insert(record->id).second) {
+    for (const Prerequisite& earlier : *record->after)
+      watch.after.push_back({.job = earlier.job, .must_succeed = false, .was_met = true});
+    watch.met = 0;
+  }
+  if (++watch.met == 2 * watch.after.size() - 1) return go_to_gate(job);
   watch.next = (watch.next + 1) % watch.after.size();
   step(job);
 }
 
-bool Prerequisites::is_met(const Prerequisite& prerequisite, const JobRecord& latest) const {
-  if (!latest.ended || latest.is_owed_rerun()) return false;
-  if (latest.is_lost_with_retries() && may_client_return(latest, ledger_.options())) return false;
-  return !prerequisite.must_succeed || latest.exit_code() == 0;
+void Prerequisites::go_to_gate(JobId job) {
+  Watch& watch = watches_.at(job);
+  const Vproc* first = kernel_.find(watch.process);
+  if (first == nullptr) return step(job);
+  const Job& owner = first->job();
+  const std::optional<Gate::Bar> bar = gate_.ask({Gate::Entrant::Kind::queued,
+                                                  owner.uid,
+                                                  {owner.gid, owner.groups},
+                                                  watch.own->command,
+                                                  watch.directory,
+                                                  &*watch.own});
+  if (!bar) return decide({.id = job, .readiness = Readiness::begun});
+  if (bar->is_final) return refuse(job, bar->reason);
+  // A wait for a round trip is not worth a write.
+  watch.first_barred = watch.first_barred.value_or(timers_.now());
+  const bool is_lasting = timers_.now() - *watch.first_barred >= between_looks;
+  if (is_lasting) note_bar(watch, bar->reason);
+  watch.met = 0;
+  watch.pause->set(is_lasting ? between_looks : first_pause_at_gate);
+}
+
+void Prerequisites::note_bar(Watch& watch, const std::string& reason) {
+  room::Revised<std::string>& noted = watch.own->barred_by;
+  if (noted.value == reason) return;
+  noted = {noted.revision + 1, reason};
+  ledger_.amend({.id = watch.own->id, .barred_by = noted});
+}
+
+void Prerequisites::refuse(JobId job, std::string_view reason) {
+  JobRecord news{.id = job, .readiness = Readiness::refused};
+  news.notices.add({fmt::format("the job has not run, since {}", reason)});
+  decide(news);
 }
 
 // A process that has been killed or stopped meanwhile has not begun.
@@ -98,7 +143,7 @@ void Prerequisites::tell(JobId job, bool may_begin) {
 
 std::string describe_prerequisites(const JobRecord& job) {
   std::vector<std::string> phrases;
-  for (const auto& [other, must_succeed] : job.after.or_blank())
+  for (const auto& [other, must_succeed, was_met] : job.after.or_blank())
     phrases.push_back(fmt::format("job {} to {}", other.number, must_succeed ? "succeed" : "end"));
   return fmt::to_string(fmt::join(phrases, ", and "));
 }

@@ -22,7 +22,7 @@ std::optional<std::string> objection_to_resuming(const JobRecord& job) {
   if (job.is_owed_rerun() && job.is_stopped())
     return fmt::format("job {0} is stopped: 'vp kill -s CONT --job {0}' lets it run again", number);
   if (job.is_owed_rerun()) return fmt::format("job {} is about to be run again by itself", number);
-  if (!job.ended) return fmt::format("job {} has not ended", number);
+  if (job.state() != JobState::finished) return fmt::format("job {} has not ended", number);
   return std::nullopt;
 }
 
@@ -85,7 +85,8 @@ void Reruns::await_successor(JobId job, std::uint32_t resumes, const std::vector
     if (record->successor && !redos.empty() && record->redos != redos)
       return done(
           tl::unexpected(Refusal{Error::refused, "another has just resumed it, without that --redo"}));
-    if (record->successor) return done(*record->successor);
+    if (const std::optional<JobId> next = record->successor)
+      return await_script(*next, [done, next] { done(*next); });
     if (record->resumes <= resumes) return await_successor(job, resumes, redos, done);
     std::string reason = "it was killed before it could be run again";
     for (const Notice& notice : record->notices.all()) {
@@ -93,6 +94,23 @@ void Reruns::await_successor(JobId job, std::uint32_t resumes, const std::vector
     }
     done(tl::unexpected(Refusal{Error::refused, reason}));
   });
+}
+
+// Once its user has the answer, the file may be edited. An attempt that is lost leaves the copy to the next.
+void Reruns::await_script(JobId attempt, std::function<void()> done) {
+  ledger_.await_script_copy(attempt, [this, done = std::move(done)](const Result<JobRecord>& record) {
+    if (record && record->script_copy == "" && record->successor)
+      return await_script(*record->successor, done);
+    done();
+  });
+}
+
+// A wait for a round trip is not worth a write.
+void Reruns::note_bar(const JobRecord& ended, const std::string& reason) {
+  std::optional<Instant>& first = owed_.at(ended.id).first_barred;
+  first = first.value_or(timers_.now());
+  if (timers_.now() - *first >= pause && !reason.empty() && reason != ended.barred_by.value)
+    ledger_.amend({.id = ended.id, .barred_by = {ended.barred_by.revision + 1, reason}});
 }
 
 // A script that lives has been told that its need was killed, and may start the command again.
@@ -201,7 +219,10 @@ bool Reruns::start(JobId job) {
   const bool overlaps = !news->ended && owed_.at(job).overlap == Owed::Overlap::possible;
   const auto successor =
       news->ended || overlaps ? start_(*news) : tl::unexpected(Refusal{Error::unavailable});
-  if (!successor && successor.error().error != Error::refused) return false;
+  if (!successor && successor.error().error != Error::refused) {
+    note_bar(*news, successor.error().reason);
+    return false;
+  }
   // The reason may have passed by the time that its needs have ended.
   if (!successor && overlaps) {
     owed_.at(job).overlap = Owed::Overlap::refused;

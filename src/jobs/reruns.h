@@ -22,17 +22,10 @@ namespace vproc {
 
 inline constexpr std::string_view cannot_run_again = "the job cannot be run again: ";
 
-inline bool is_held_by_stop(const JobRecord& job) { return job.is_stopped() || job.client.is_stopped(); }
-// To ask for the next attempt. If it is known to have exited, that attempt has been called off.
-inline bool may_client_return(const JobRecord& ended, const LedgerOptions& options) {
-  const Duration window = is_held_by_stop(ended) ? options.stopped_window : options.silent_window;
-  return !ended.client.is_detached() && options.wall_clock() - *ended.ended < window;
-}
-
 class Reruns {
  public:
   // Starts a job from the plan of its last attempt, and opens its record. `refused` comes with the reason.
-  // After another error it is asked again.
+  // After another error it is asked again, and any reason is what the attempt waits for.
   struct Refusal {
     Error error;
     std::string reason;
@@ -72,12 +65,14 @@ class Reruns {
     enum class Overlap : std::uint8_t { not_yet, possible, refused } overlap = Overlap::not_yet;
     Instant start_at{};
     Duration delay{};  // After the last try.
-    std::optional<Instant> first_refused;
+    std::optional<Instant> first_refused, first_barred;
 
     bool may_start() const { return has_ended || overlap == Overlap::possible; }
   };
 
   void await_successor(JobId job, std::uint32_t resumes, const std::vector<Redo>& redos, Resumed done);
+  void await_script(JobId attempt, std::function<void()> done);
+  void note_bar(const JobRecord& ended, const std::string& reason);
   void end_unless_script_is_lost(const Vproc& attempt);
   void see_to_end(const JobRecord& job);
   void sweep(JobId job);

@@ -13,7 +13,7 @@ namespace vproc {
 struct Briefing {
   std::optional<WorkingFolder> folder;  // The shell's directory.
   bool knows_folder = false;            // The folder's path has no links in it on this machine either.
-  bool takes_namesake = false;          // If that folder is gone, another at its path will do.
+  bool takes_namesake = false;          // Another folder at its path is taken in its place.
   std::optional<std::string> script;    // The text of the file that its command line names.
   std::string script_copy;        // The path at which that text is to be left, or without one to be found.
   bool heeds_first_line = false;  // Its command line is `-- FILE ARG...`, and that file may not be for vsh.

@@ -47,7 +47,8 @@ struct ShellOptions {
   KeptLauncher* keepers = nullptr;  // Without it, `need --keep` runs its command as any other need does.
   likeness::Likeness* likeness = nullptr;  // Without it, all machines are taken to be alike.
   std::function<std::optional<OrErrno<std::string>>(Vproc&)> local_tmp;  // NeedFolders::provide
-  std::function<std::optional<bool>(Vproc&)> may_begin;                  // Prerequisites::poll
+  std::function<std::optional<bool>(Vproc&, std::string_view, std::string_view)>
+      may_begin;                           // Prerequisites::poll
   frames::Survivors* survivors = nullptr;  // Without it, no job may overlap its attempts.
   // For tests: before every step, each process is replaced by a copy restored from its image.
   // That shows any state that a move would lose. It is off because it only adds work; neither that cost nor a

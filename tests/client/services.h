@@ -28,7 +28,11 @@ struct Services {
                {.wall_clock = [&cluster] { return std::chrono::floor<WallTime>(cluster.now()); },
                 .has_client = [&outside](std::uint64_t) { return outside.clients_exist; }}),
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
-        shell(node.timers(), streams, node.room(), nullptr),
+        shell(node.timers(), streams, node.room(), nullptr,
+              {.may_begin =
+                   [this](Vproc& first, std::string_view folder, std::string_view script_copy) {
+                     return clients.jobs().prerequisites().poll(first, folder, script_copy);
+                   }}),
         scratch(node.roster(), node.timers(), node.post(), kernel, ledger, no_files(), "", 0),
         book(outside, node.timers()),
         clients(node, store, ledger, streams, directory, shell, scratch) {

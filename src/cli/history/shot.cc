@@ -96,7 +96,7 @@ Answer<Shot> look_at_shot(client::Client& cluster, JobId job, bool in_detail) tr
   const JobRecord& latest = shot.latest.record;
   if (latest.successor) return look_at_shot(cluster, job, in_detail);
 
-  const bool is_over = latest.ended && !latest.is_owed_rerun();
+  const bool is_over = latest.is_settled();
   const std::size_t counted = is_over && !in_detail ? 1 : attempts->size();
   std::vector<std::future<AttemptsNeeds>> readings(counted);  // The latest first, though it is begun last.
   for (std::size_t age = counted; age-- > 0;) {
@@ -108,7 +108,8 @@ Answer<Shot> look_at_shot(client::Client& cluster, JobId job, bool in_detail) tr
   shot.needs = std::move(own.needs);
   shot.gaps = std::move(own.gaps);
   if (shot.latest.waiting_for.empty()) shot.latest.waiting_for = std::move(own.wait);
-  if (latest.is_owed_rerun()) {  // All its needs are about to be an earlier attempt's.
+  if (latest.is_owed_rerun() ||
+      (latest.ended && latest.awaits_successor())) {  // All its needs are about to be an earlier attempt's.
     std::vector<ShotNeed> ended = std::exchange(shot.needs, {});
     add_earlier_needs(shot.needs, {std::move(ended), true, latest.is_lost()});
   }

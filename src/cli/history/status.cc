@@ -22,17 +22,12 @@ std::string describe_span(std::int64_t seconds) {
   return fmt::format("{}h{:02}m", seconds / 3600, seconds / 60 % 60);
 }
 
-std::string_view state_of(const JobRecord& job) {
-  if (job.ended && !job.is_owed_rerun()) return "finished";
-  return job.has_not_begun() ? "queued" : "running";
-}
-
 void print_headline(const Shot& shot) {
   const JobRecord& job = shot.latest.record;
   fmt::print("job {}{} of {}: {}", shot.first.number,
              job.name.empty() ? "" : fmt::format(" ({})", shortened(printable(job.name), 24)),
-             user_name(job.uid), state_of(job));
-  if (state_of(job) == "finished") fmt::print(" with status {}", job.exit_code());
+             user_name(job.uid), job.state_name());
+  if (job.is_settled()) fmt::print(" with status {}", job.exit_code());
   if (job.id != shot.first) fmt::print(", as job {} (attempt {})", job.id.number, job.attempt);
   fmt::print("\n");
 }
@@ -56,7 +51,7 @@ void print_details(const Shot& shot) {
 
 void print_status(const Shot& shot, bool json) {
   const JobRecord& job = shot.latest.record;
-  const bool has_ended = state_of(job) == "finished";
+  const bool has_ended = job.is_settled();
   std::array<std::int64_t, ShotNeed::state_names.size()> counts{};
   std::vector<std::string> unfinished;
   for (const ShotNeed& need : shot.needs) {
@@ -71,7 +66,7 @@ void print_status(const Shot& shot, bool json) {
                "done", "skipped", "failed", json ? "eta_seconds" : "eta", "waiting_for", "unfinished"},
               json);
   table.show_only({"frames", "queued", "running", "held", "done", "skipped", "failed", "eta"});
-  table.add({shot.first.number, job.id.number, unless_empty(job.name), user_name(job.uid), state_of(job),
+  table.add({shot.first.number, job.id.number, unless_empty(job.name), user_name(job.uid), job.state_name(),
              has_ended ? Cell(job.exit_code()) : Cell(), std::ssize(shot.needs), queued, running, held, done,
              skipped, failed, json && left ? Cell(seconds) : unless_empty(span),
              unless_empty(shot.latest.waiting_for), Texts{unfinished}});

@@ -210,6 +210,8 @@ void Archive::write() {
   Store::Transaction transaction{.expected = {view_fence(context_.view()), {stamp_key, stamp_}},
                                  .writes = {{stamp_key, stored.stamp}}};
   std::size_t bytes = 0;
+  // The write is made only if we know of all earlier ones, so ordinals rise in the store's order.
+  std::uint64_t ordinal = record_table_.last_ordinal();
   while (!changed_.empty() && transaction.writes.size() + 2 <= Store::max_writes && bytes < enough_bytes) {
     const JobId job = changed_.extract(changed_.begin()).value();
     if (const auto damaged = unreadable_.find(job); damaged != unreadable_.end()) {
@@ -218,7 +220,9 @@ void Archive::write() {
     }
     Store::Entry& write = transaction.writes.emplace_back(Store::Entry{key_of(job), std::nullopt});
     if (const auto found = record_table_.entries().find(job); found != record_table_.entries().end()) {
-      write.value = encode_stored_record(stored.records.emplace_back(found->second.record()));
+      JobRecord& record = stored.records.emplace_back(found->second.record());
+      if (record.is_opened() && !found->second.stored.is_opened()) record.ordinal = ++ordinal;
+      write.value = encode_stored_record(record);
       bytes += write.value->size();
     } else {
       stored.deleted.push_back(job);

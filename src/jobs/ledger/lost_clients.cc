@@ -6,10 +6,13 @@ namespace {
 constexpr Duration longest_search_period = 10s;
 constexpr Duration shortest_window = 5s;
 
-// And the next waits for its client, to begin it or to continue the job.
+// And the next waits for its client, to begin it or to continue the job. Or the status waits for its word.
 bool is_between_attempts(const JobRecord& job) {
-  return job.ended && job.is_lost_with_retries() && (!job.background || job.client.has_stopped_job);
+  if (!job.ended || job.is_settled()) return false;
+  return !job.background || (job.is_lost_with_retries() && job.client.has_stopped_job);
 }
+
+bool is_held_by_stop(const JobRecord& job) { return job.is_stopped() || job.client.is_stopped(); }
 
 }  // namespace
 
@@ -80,9 +83,35 @@ const JobRecord* LostClients::find_between_attempts(JobId job) const {
 }
 
 void LostClients::seek_between_attempts() {
-  std::erase_if(between_attempts_, [this](JobId job) { return find_between_attempts(job) == nullptr; });
-  for (const JobId job : between_attempts_) seek_on_its_machine(job, find_between_attempts(job)->client);
+  std::erase_if(between_attempts_,
+                [this](const auto& job) { return find_between_attempts(job.first) == nullptr; });
+  for (const auto& [job, awaited] : between_attempts_) {
+    const ClientAttachment& client = find_between_attempts(job)->client;
+    if (!client.machine.empty()) seek_on_its_machine(job, client);
+  }
   if (!between_attempts_.empty()) next_search_.set(search_period());
+}
+
+void LostClients::await_between_attempts(const JobRecord& ended) {
+  const auto [entry, is_new] = between_attempts_.try_emplace(ended.id);
+  next_search_.set_within(search_period());
+  const Instant now = context_.timers.now();
+  if (is_new) set_window(ended, record_table_.find(ended.id)->known_at.value_or(now));
+  if (entry->second.is_stopped != is_held_by_stop(ended) || ended.client.is_detached())
+    set_window(ended, now);
+}
+
+void LostClients::set_window(const JobRecord& ended, Instant since) {
+  AwaitedClient& awaited = between_attempts_[ended.id];
+  awaited.is_stopped = is_held_by_stop(ended);
+  if (ended.background) return;
+  const Duration length =
+      awaited.is_stopped ? context_.options.stopped_window : context_.options.silent_window;
+  const Duration left = std::max(since + length - context_.timers.now(), std::min(shortest_window, length));
+  awaited.window.emplace(context_.timers, [this, job = ended.id] {
+    if (const JobRecord* still = find_between_attempts(job)) abandoned_(*still);
+  });
+  awaited.window->set(ended.client.is_detached() ? Duration() : left);
 }
 
 void LostClients::seek_on_its_machine(JobId job, const ClientAttachment& client) {
@@ -96,8 +125,8 @@ void LostClients::seek_on_its_machine(JobId job, const ClientAttachment& client)
 
 void LostClients::on(const ClientSought& answer) {
   if (const JobRecord* ended = find_between_attempts(answer.job);
-      ended != nullptr && ended->client == answer.client && !answer.exists)
-    return abandoned_(*ended);
+      ended != nullptr && ended->client == answer.client)
+    return answer.exists ? set_window(*ended, context_.timers.now()) : abandoned_(*ended);
   const auto lost = lost_clients_.find(answer.job);
   if (lost == lost_clients_.end() || lost->second.attachment != answer.client ||
       !lost->second.window->is_set())
@@ -114,9 +143,8 @@ void LostClients::on_news(JobId job) {
     lost_clients_.erase(job);
     standbys_.erase(job);
     const JobRecord* ended = find_between_attempts(job);
-    if (ended == nullptr || ended->client.machine.empty()) return;
-    between_attempts_.insert(job);
-    next_search_.set_within(search_period());
+    if (ended != nullptr) await_between_attempts(*ended);
+    if (ended == nullptr) between_attempts_.erase(job);
     return;
   }
   const ClientAttachment& client = record->client;
@@ -128,6 +156,9 @@ void LostClients::on_news(JobId job) {
 }
 
 void LostClients::on(const ClientSeen& news) {
+  if (const JobRecord* ended = find_between_attempts(news.job);
+      ended != nullptr && ended->client.session == news.session && may_control(news.user, ended->uid))
+    return set_window(*ended, context_.timers.now() - news.ago);
   const JobRecord* record = record_table_.find_unfinished(news.job);
   if (record == nullptr || !may_control(news.user, record->uid)) return;
   if (record->client.session == news.session && record->client.machine != news.machine) {

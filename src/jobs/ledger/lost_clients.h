@@ -1,5 +1,6 @@
 // On the first coordinator: waits for each client whose node has died, and gives it up if it does not come
-// back. It also looks for the client of each lost job, since nobody else would begin the next attempt.
+// back. It also looks for the client of each lost job, since nobody else would begin the next attempt. Only
+// the record says that it has been given up, so all who read that agree on whether the status is final.
 #pragma once
 
 #include "jobs/ledger/absences.h"
@@ -27,6 +28,13 @@ class LostClients {
     std::optional<Timer> window, search;
   };
 
+  struct AwaitedClient {  // Of a job that has ended.
+    bool is_stopped = false;
+    std::optional<Timer> window;
+  };
+
+  void await_between_attempts(const JobRecord& ended);
+  void set_window(const JobRecord& ended, Instant since);
   Duration window_for(JobId job, const ClientAttachment& client) const;
   Duration search_period() const;
   void seek_client(JobId job);
@@ -42,7 +50,7 @@ class LostClients {
   std::function<void(const JobRecord&)> abandoned_;
   std::map<JobId, LostClient> lost_clients_;
   std::map<JobId, std::uint64_t> standbys_;  // The session of each client whose standby has been heard.
-  std::set<JobId> between_attempts_;
+  std::map<JobId, AwaitedClient> between_attempts_;
   Timer next_search_{context_.timers, [this] { seek_between_attempts(); }};
 };
 

@@ -94,7 +94,7 @@ struct Loaded {
 
 struct Question {
   static constexpr std::string_view name = "AskLedger";
-  enum class Kind : std::uint8_t { client, status, end, rerun, list };
+  enum class Kind : std::uint8_t { client, status, end, rerun, script_copy, list };
   ViewNumber term;
   Ledger::Token token;
   Kind kind;

@@ -104,6 +104,7 @@ bool QuerySender::is_settled(const Inquiry& inquiry) const {
   switch (inquiry.question.kind) {
     case Question::Kind::status:
     case Question::Kind::rerun:
+    case Question::Kind::script_copy:
     case Question::Kind::client: return context_.is_majority(inquiry.answered & ~inquiry.heard_more);
     case Question::Kind::end:
       return inquiry.answered.any() && context_.is_majority(inquiry.answered | inquiry.heard_more);

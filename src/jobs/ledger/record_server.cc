@@ -4,7 +4,8 @@ namespace vproc::ledger {
 namespace {
 
 bool settles(const JobRecord& record, const Question& question) {
-  if (question.kind == Question::Kind::rerun) return record.ended && !record.awaits_successor();
+  if (question.kind == Question::Kind::rerun) return record.is_settled();
+  if (question.kind == Question::Kind::script_copy) return record.is_settled() || record.script_copy != "";
   const bool has_moved = question.kind == Question::Kind::client && record.client.supersedes(question.after);
   const bool has_news = question.prompt_notices && record.notices.count_prompt() > *question.prompt_notices;
   const bool has_status = question.kind == Question::Kind::status && record.status;

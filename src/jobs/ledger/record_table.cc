@@ -34,6 +34,7 @@ RecordTable::Entry& RecordTable::begin_change(JobId job) {
   if (current_.erase(job) != 0) current_weights_[record.uid] -= weight_of(record);
   unstored_.erase(job);
   expiry_.remove(job);
+  release(job);
   return found->second;
 }
 
@@ -41,6 +42,7 @@ RecordTable::Entry& RecordTable::begin_change(JobId job) {
 void RecordTable::end_change(const Entry& entry) {
   if (entry.stored.successor) predecessors_[*entry.stored.successor] = entry.stored.id;
   shelve(entry);
+  note_waiting(entry.record());
   const bool is_current = current_.contains(entry.stored.id);
   for (auto link = predecessors_.find(entry.stored.id);
        link != predecessors_.end() && current_.contains(link->second) != is_current;
@@ -68,6 +70,34 @@ void RecordTable::shelve(const Entry& entry) {
   }
 }
 
+void RecordTable::note_waiting(const JobRecord& record) {
+  const bool waits = record.has_not_begun() && !record.is_settled();
+  for (const Prerequisite& prerequisite : record.after.or_blank()) {
+    if (waits) waits_.emplace(prerequisite.job, record.id);
+    if (waits || waits_.erase({prerequisite.job, record.id}) == 0) continue;
+    for (const JobId attempt : attempts_of(prerequisite.job)) {
+      if (kept_.contains(attempt)) shelve(begin_change(attempt));
+    }
+  }
+}
+
+bool RecordTable::keep_if_awaited(JobId job) {
+  if (waits_.empty()) return false;
+  for (const JobId attempt : attempts_of(job)) {
+    const auto wait = waits_.lower_bound({attempt, {}});
+    if (wait == waits_.end() || wait->first != attempt) continue;
+    const Kept& kept =
+        kept_[job] = {entries_.at(wait->second).record().uid, weight_of(entries_.at(job).stored)};
+    current_weights_[kept.payer] += kept.weight;
+    return true;
+  }
+  return false;
+}
+
+void RecordTable::release(JobId job) {
+  if (const auto kept = kept_.extract(job)) current_weights_[kept.mapped().payer] -= kept.mapped().weight;
+}
+
 void RecordTable::merge(const JobRecord& record) {
   Entry& entry = begin_change(record.id);
   JobRecord known = entry.record();
@@ -82,8 +112,11 @@ void RecordTable::merge(const JobRecord& record) {
 
 RecordTable::Gain RecordTable::merge_stored(const JobRecord& record) {
   Entry& entry = begin_change(record.id);
-  const JobRecord before = entry.stored, heard = entry.record();
+  const JobRecord before = entry.stored;
+  JobRecord heard = entry.record();
+  heard.ordinal = std::max(heard.ordinal, record.ordinal);  // That comes of storing it, and is no news.
   entry.stored.merge(record);
+  last_ordinal_ = std::max(last_ordinal_, record.ordinal);
   if (entry.ahead) entry.ahead->merge(record);
   if (entry.record() == entry.stored) entry.ahead.reset();
   if (record.ended && !entry.known_at) {
@@ -101,6 +134,7 @@ RecordTable::Gain RecordTable::merge_stored(const JobRecord& record) {
 void RecordTable::drop(JobId job) {
   if (const auto next = entries_.at(job).stored.successor) predecessors_.erase(*next);
   entries_.erase(job);
+  release(job);
   expiry_.remove(job);
   context_.kernel.unreserve(job);
 }
@@ -112,6 +146,8 @@ std::vector<JobId> RecordTable::clear() {
   unstored_.clear();
   current_.clear();
   predecessors_.clear();
+  waits_.clear();
+  kept_.clear();
   current_weights_.clear();
   expiry_.clear();
   expiry_timer_.cancel();
@@ -127,7 +163,7 @@ const RecordTable::Entry* RecordTable::find(JobId job) const {
   const Entry* latest = nullptr;
   for (auto each = entries_.lower_bound(job); each != entries_.end() && job.matches(each->first); ++each) {
     const JobRecord& record = each->second.record();
-    if (record.is_opened() && (latest == nullptr || record.started > latest->record().started))
+    if (record.is_opened() && (latest == nullptr || latest->record().began_before(record)))
       latest = &each->second;
   }
   return latest;
@@ -175,6 +211,7 @@ JobPage RecordTable::list(JobId from, const JobFilter& filter) const {
 void RecordTable::expire() {
   const Instant now = context_.timers.now();
   for (const JobId job : expiry_.take_due(now)) {
+    if (keep_if_awaited(job)) continue;
     const JobRecord record = std::move(entries_.at(job).stored);
     drop(job);
     expired_(record);

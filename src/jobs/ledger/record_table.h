@@ -19,7 +19,7 @@ class RecordTable {
     bool is_stored() const { return !ahead; }
     // Invariant: a record goes only when the store has all of it. By then whoever waited for it has been
     // answered.
-    bool may_expire() const { return known_at && is_stored() && !stored.is_owed_rerun(); }
+    bool may_expire() const { return known_at && is_stored() && stored.is_settled(); }
   };
 
   // `expired` is told of each record whose time has come.
@@ -38,6 +38,7 @@ class RecordTable {
   // The records that may not expire, and each user's weight of them. An attempt stays while a later one does.
   const std::set<JobId>& current() const { return current_; }
   const std::map<Uid, std::size_t>& current_weights() const { return current_weights_; }
+  std::uint64_t last_ordinal() const { return last_ordinal_; }
   // Only a job whose start is on record.
   const Entry* find(JobId job) const;
   const JobRecord* find_unfinished(JobId job) const;  // Whether or not its start is on record.
@@ -48,6 +49,9 @@ class RecordTable {
   Entry& begin_change(JobId job);
   void end_change(const Entry& entry);
   void shelve(const Entry& entry);
+  void note_waiting(const JobRecord& record);
+  bool keep_if_awaited(JobId job);
+  void release(JobId job);
   void expire();
 
   Context& context_;
@@ -56,6 +60,14 @@ class RecordTable {
   std::set<JobId> unstored_, current_;
   std::map<JobId, JobId> predecessors_;
   std::map<Uid, std::size_t> current_weights_;
+  std::set<std::pair<JobId, JobId>> waits_;  // A prerequisite, and a queued job that has it.
+  // Records that would have expired but for a queued job. They count against that one's user.
+  struct Kept {
+    Uid payer{};
+    std::size_t weight = 0;
+  };
+  std::map<JobId, Kept> kept_;
+  std::uint64_t last_ordinal_ = 0;
   Expiry expiry_{context_.options};
   Timer expiry_timer_;
 };

@@ -26,8 +26,8 @@ constexpr auto fields<Notice> = std::tuple{
 template <>
 constexpr auto fields<UsersGroups> = std::tuple{Field{1, &UsersGroups::gid}, Field{2, &UsersGroups::groups}};
 template <>
-constexpr auto fields<Prerequisite> =
-    std::tuple{Field{1, &Prerequisite::job}, Field{2, &Prerequisite::must_succeed}};
+constexpr auto fields<Prerequisite> = std::tuple{
+    Field{1, &Prerequisite::job}, Field{2, &Prerequisite::must_succeed}, Field{3, &Prerequisite::was_met}};
 template <>
 constexpr auto fields<ModelsProgram> = std::tuple{
     Field{1, &ModelsProgram::seen_ns}, Field{2, &ModelsProgram::size}, Field{3, &ModelsProgram::modified_ns},
@@ -120,6 +120,12 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{142, &JobRecord::readiness},
     Field{200, &JobRecord::model_log},
     Field{201, &JobRecord::submitted},
+    Field{210, &JobRecord::ordinal},
+    Field{211, &JobRecord::begun_by},
+    Field{212, &JobRecord::script_copy},
+    Field{213, &JobRecord::barred_by},
+    Field{214, &JobRecord::result_check},
+    Field{215, &JobRecord::is_client_given_up},
 };
 
 }  // namespace vproc::stored

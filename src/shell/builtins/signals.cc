@@ -359,12 +359,19 @@ Outcome output(Invocation& call) {
   return 0;
 }
 
-// For the prologue of `vp run --after`. The wait may outlast this node.
+Outcome copy_script(Invocation& call) {
+  if (call.operands.size() != 1) raise_error("usage: vpscript FILE");
+  return take_script_anew(call.process, call.operands.front()) ? 0 : 1;
+}
+
+// For the prologue of `vp run --after` and of `vp resume`. The wait may outlast this node.
 Outcome await_prerequisites(Invocation& call) {
+  const std::string_view directory = call.operands.empty() ? "" : call.operands.front().view();
   const auto& poll = call.process.services.options.may_begin;
   keep_submitted_script(call.process);
   keep_submitted_input(call.process);
-  const std::optional<bool> may_begin = poll ? poll(call.process.self) : true;
+  const std::string_view copy = last_component(call.process.state.settings->briefing.script_copy);
+  const std::optional<bool> may_begin = poll ? poll(call.process.self, directory, copy) : true;
   if (!may_begin) throw Suspended{};
   return *may_begin ? 0 : 1;
 }
@@ -386,6 +393,7 @@ std::span<const Builtin> signal_builtins() {
       {"vptmp", local_tmp, false, 8, own_process},
       {"vpoutput", output},
       {"vpinput", input},
+      {"vpscript", copy_script},
       {"vpafter", await_prerequisites},
       {"vpkept", stamp_kept_outputs},
   });

@@ -104,7 +104,20 @@ WorkingFolder find_folder(Process& process) {
   const Answer& found =
       process.ask([&] { return Io::identify(settings.folder.path).within(settings.folder); });
   if (found.error == ESTALE && settings.briefing.takes_namesake) return take_namesake(process);
-  return found.error == 0 ? decode<WorkingFolder>(found.data).value_or(settings.folder) : settings.folder;
+  const WorkingFolder own =
+      found.error == 0 ? decode<WorkingFolder>(found.data).value_or(settings.folder) : settings.folder;
+  if (!settings.briefing.takes_namesake || own.path == settings.folder.path) return own;
+  // It has been renamed, perhaps to be kept as a backup.
+  const std::string submitted_at = settings.folder.path;
+  const Answer& other = process.ask([&] { return Io::identify(submitted_at); });
+  const std::optional<WorkingFolder> at_path =
+      other.error == 0 ? decode<WorkingFolder>(other.data) : std::nullopt;
+  if (at_path && at_path->path != own.path) return take_namesake(process);
+  if (!at_path) {
+    process.self.add_notice({.text = fmt::format("the job's folder, {}, is now {}", submitted_at, own.path),
+                             .forbids_success = false});
+  }
+  return own;
 }
 
 Input open_script(Process& process, const Text& name) {

@@ -4,12 +4,14 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "base/first_line.h"
 #include "shell/run/process.h"
 
 namespace vproc::shell {
 namespace {
 
-constexpr std::size_t longest_copy = 4 << 20;  // More than a client may send.
+constexpr std::size_t longest_script = 3 << 20;  // That a client may send.
+constexpr std::size_t longest_copy = 4 << 20;
 
 }  // namespace
 
@@ -37,6 +39,25 @@ std::optional<std::string> submitted_script(Process& process, std::string_view n
   }
   throw ShellError{fmt::format("{} has changed since the job was submitted, and its copy is lost", name),
                    126};
+}
+
+bool take_script_anew(Process& process, std::string_view name) {
+  const Answer& text =
+      process.ask_about(name, [&] { return Io::load(process.absolute(name), longest_copy); });
+  const bool is_too_long = text.data.size() > longest_script;
+  // A program is not copied, and its own first bytes say so.
+  const FirstLine line = read_first_line(text.data);
+  const bool is_program = line.kind == FirstLine::Kind::program && line.interpreter.empty();
+  if (text.error != 0 || (is_too_long && !is_program)) {
+    process.self.add_notice({fmt::format(
+        "cannot open {}: {}", name,
+        text.error != 0 ? describe_errno(text.error) : "a detached job's script may have 3 MiB at most")});
+    return false;
+  }
+  Briefing& briefing = unshare(process.state.settings).briefing;
+  briefing.script = text.data.substr(0, longest_script);
+  briefing.script_copy = process.self.job().receipts + '/' + name_of_copy("script", *briefing.script);
+  return true;
 }
 
 int keep_submitted_input(Process& process) {

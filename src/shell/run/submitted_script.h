@@ -16,6 +16,8 @@ void keep_submitted_script(
     Process& process);  // For a shell that is starting: leaves the copy, if one is due.
 // For a shell that is starting, and is to read the file `name`. Nothing if it has only that to go by.
 std::optional<std::string> submitted_script(Process& process, std::string_view name);
+// For the prologue of a job that has been resumed. False, with a notice, if the file cannot be read.
+bool take_script_anew(Process& process, std::string_view name);
 int keep_submitted_input(Process& process);  // Leaves the copy, if one is due. It gives an errno, or 0.
 // For a detached job's prologue. False, with a notice, if stdin cannot be what was submitted.
 bool open_submitted_input(Process& process);
