@@ -36,7 +36,9 @@ function(vproc_script_tests prefix)
   foreach(script IN LISTS scripts)
     cmake_path(GET script STEM module)
     string(REPLACE "test_" "${prefix}_" name ${module})
-    add_test(NAME ${name} COMMAND ${PYTHON} -B -m unittest -v ${module} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    # A file that hangs is aborted just before its limit, so that Python says where.
+    add_test(NAME ${name} COMMAND timeout --foreground --signal ABRT 890 ${PYTHON} -B -X faulthandler -m unittest -v ${module}
+             WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
     set_tests_properties(${name} PROPERTIES ENVIRONMENT VP=$<TARGET_FILE:vp> PROCESSORS 4 TIMEOUT 900 LABELS faults)
   endforeach()
 endfunction()

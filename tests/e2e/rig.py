@@ -16,7 +16,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from harness import PATIENCE, VP, Cluster, ClusterTest, Terminal
+from harness import PATIENCE, VP, Cluster, ClusterTest, Terminal, eventually
 
 HOME = Path("/srv")  # Of every rig's folder, since each machine hides the usual temporary places.
 OWN_PLACES = ("/tmp", "/var/tmp", "/dev/shm", "/run")
@@ -45,6 +45,15 @@ def address(machine):
 
 def real_user_of(pid):
     return int(Path(f"/proc/{pid}/status").read_text().partition("\nUid:")[2].split()[0])
+
+
+def may_answer(mount):
+    """After SIGSTOP. A thread that the kernel keeps, perhaps for a page of this very mount, will stop before it runs again."""
+    states = set()
+    for thread in Path(f"/proc/{mount}/task").iterdir():
+        with contextlib.suppress(OSError):
+            states.add((thread / "stat").read_text().rpartition(") ")[2][0])
+    return not states <= {"T", "D", "Z"}
 
 
 class Space:
@@ -271,9 +280,8 @@ class Rig(Cluster):
         for machine, mount in list(self.mounts.items()):
             if machine in machines or not machines:
                 mount.send_signal(number)
-                if number == signal.SIGSTOP:  # Until all its threads have stopped, it still answers.
-                    with contextlib.suppress(ChildProcessError):
-                        os.waitid(os.P_PID, mount.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+                if number == signal.SIGSTOP:
+                    eventually(lambda: mount.poll() is not None or not may_answer(mount.pid), "the mount to stall")
 
 
 class RigTest(ClusterTest):
