@@ -14,3 +14,13 @@ By reading, the agent's own close of the read end could also queue behind anothe
 **Cost.** A `wait` can take as long as a killed process of its job takes to get a processor.
 
 **Tests.** `write-fails-once-a-starved-reader-is-collected` and `write-fails-once-a-far-program-that-read-is-collected`.
+
+## It came back
+
+At cf83a5f4 the second case failed in 5 of 96 runs, 48 at a time, and once in CI.
+
+**Found by** logging, in the writer's agent, each leaver, each answer of `wait` and each order to close a pipe. In both failures that were caught, the leaver had ended half a second or more before `wait` returned,
+and the daemon's order to close the read end came 7 and 22 ms *after* the status. So the close was late in a daemon, and not in the agent or the kernel.
+[streams-8900](streams-8900.md) does that: the case prints nothing, but the counts of what its 40 readers have read join the job's backlog, and a close waits behind that.
+
+**Wrong guesses.** The thread that closes pipes for the agent is waited for, however little processor it gets. The patience with a leaver never ran out.

@@ -350,6 +350,10 @@ bool Streams::fetch_own_files(std::span<const Stream> streams, bool is_frame) {
 
 bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
   parts_->deferral.forget_file_contents(job);
+  for (const Stream& stream : streams) {
+    if (stream != nullptr && stream->kind() == Description::Kind::pipe && stream->is_readable())
+      static_cast<Holding&>(*stream).was_given_to_program = true;
+  }
   return std::ranges::all_of(streams, [this](const Stream& stream) {
     return stream == nullptr || parts_->descriptions.has_exact_offset(*stream);
   });

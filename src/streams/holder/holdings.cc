@@ -161,10 +161,15 @@ bool Holdings::put_off_close(const Holding& closed) {
   auto kept = std::make_shared<Holding>(*this, reference);
   kept->hold = closed.hold;
   kept->may_close = true;
-  close_after(debt, std::move(kept),
-              watched_
-                  ? watched_closes_.emplace_back(std::make_shared<LateClose>(LateClose{reference.is_locked}))
-                  : nullptr);
+  kept->was_given_to_program = closed.was_given_to_program;
+  const auto late = std::make_shared<LateClose>(
+      LateClose{reference.job, debt, std::move(kept), reference.is_locked, watched_.has_value()});
+  if (watched_) watched_closes_.push_back(late);
+  if (closed.was_given_to_program) {
+    std::erase_if(programs_closes_, [](const auto& known) { return known.expired(); });
+    programs_closes_.push_back(late);
+  }
+  close_when_due(late);
   return true;
 }
 
@@ -177,21 +182,34 @@ bool Holdings::must_wait(JobId job, Debt debt, bool is_for_exit) const {
   return standing == Backlogs::Standing::pending;
 }
 
-void Holdings::close_after(Debt debt, std::shared_ptr<Holding> holding, std::shared_ptr<LateClose> watched) {
-  const JobId job = holding->reference.job;
-  if (must_wait(job, debt, watched != nullptr)) {
-    return homes_.backlogs->await(job, debt, [=, this, holding = std::move(holding)]() mutable {
-      close_after(debt, std::move(holding), watched);
-    });
-  }
-  if (watched == nullptr) return;
-  const auto end = [watched] {
-    watched->is_done = true;
-    if (watched->done) watched->done();
+void Holdings::close_when_due(const std::shared_ptr<LateClose>& late) {
+  if (late->holding == nullptr) return;
+  if (must_wait(late->job, late->debt, late->is_for_exit))
+    return homes_.backlogs->await(late->job, late->debt, [this, late] { close_when_due(late); });
+  if (!late->is_for_exit) return late->holding.reset();
+  const auto end = [late] {
+    late->is_done = true;
+    for (const auto& done : std::exchange(late->on_done, {})) done();
   };
-  const KernelHooks::Confirm closed = watch([&] { holding.reset(); });
+  const KernelHooks::Confirm closed = watch([&] { late->holding.reset(); });
   if (closed == nullptr) return end();
   closed(end);
+}
+
+// The job's agent gives a read end back before it tells of an exit, and at once if the program has the
+// kernel's own. So that close is no part of the exit, though the exit must not be reported before it.
+void Holdings::take_over_closes(JobId job) {
+  for (const auto& known : decltype(programs_closes_)(programs_closes_)) {
+    const auto late = known.lock();
+    if (late == nullptr || late->job != job) continue;
+    const bool was_for_exit = std::exchange(late->is_for_exit, true);
+    if (was_for_exit || (late->holding != nullptr && must_wait(job, late->debt, true))) {
+      watched_closes_.push_back(late);
+    } else {
+      late->is_done = true;
+      late->holding.reset();  // What that sends is watched with the rest of this exit.
+    }
+  }
 }
 
 void Holdings::close(const Reference& reference) {
@@ -290,8 +308,11 @@ KernelHooks::Confirm Holdings::take_watched() {
           arrivals = std::exchange(watched_arrivals_, {})](std::function<void()> done) {
     const auto one_less = after_all(closes.size() + 1, std::move(done));
     for (const std::shared_ptr<LateClose>& close : closes) {
-      close->done = one_less;
-      if (close->is_done) one_less();
+      if (close->is_done) {
+        one_less();
+      } else {
+        close->on_done.push_back(one_less);
+      }
     }
     confirm(tokens, one_less);
   };
@@ -308,6 +329,7 @@ KernelHooks::Confirm Holdings::unconfirmed(JobId job) {
 }
 
 void Holdings::watch_unlocks(JobId job) {
+  if (watched_) take_over_closes(job);
   for (const auto& [token, hold] : holds_) {
     if (watched_ && hold.unlocks_for == job) watched_->push_back(token);
   }

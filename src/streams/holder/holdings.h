@@ -69,6 +69,7 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
     return assurance && assurance->moves == reference.address.moves && !reference.is_in_mid_write &&
            reference.failure == 0;
   }
+  bool was_given_to_program = false;    // A real program's exit then takes over a close that is put off.
   std::function<void()> recall_intake;  // Set while there is one: other calls must wait for its end.
 
   // For a pipe's write end.
@@ -111,8 +112,9 @@ class Holdings {
   // KernelHooks::watch_holdings.
   KernelHooks::Confirm watch(const std::function<void()>& action);
   KernelHooks::Confirm unconfirmed(JobId job);  // KernelHooks::unconfirmed_holdings.
-  // For Unlocks, inside `watch`. The first adds all that the job has closed here. The second takes all that
-  // is watched, if a lock's file is among it, and otherwise gives null.
+  // For Unlocks, inside `watch`. The first adds all that the job has closed here, and the closes of its real
+  // programs' read ends that are put off. The second takes all that is watched, if a lock's file is among it,
+  // and otherwise gives null.
   void watch_unlocks(JobId job);
   KernelHooks::Confirm take_watched_unlocks();
   // For LeftCopies. Until the token is answered with Held, the job's exits here that close such an end wait.
@@ -174,10 +176,14 @@ class Holdings {
     bool is_slow_unlock_of(JobId job) const { return unlock == Unlock::slow && unlocks_for == job; }
   };
 
-  struct LateClose {  // One that an exit waits for.
+  struct LateClose {  // One that waits for the job's backlog.
+    JobId job;
+    Debt debt = 0;
+    std::shared_ptr<Holding> holding;  // Null once it has been let go.
     bool is_of_lock = false;
+    bool is_for_exit = false;
     bool is_done = false;
-    std::function<void()> done;
+    std::vector<std::function<void()>> on_done;
   };
 
   KernelHooks::Confirm take_watched();
@@ -185,7 +191,8 @@ class Holdings {
   void confirm(const std::vector<Token>& tokens, std::function<void()> done);
   bool must_wait(JobId job, Debt debt, bool is_for_exit) const;
   bool put_off_close(const Holding& closed);
-  void close_after(Debt debt, std::shared_ptr<Holding> holding, std::shared_ptr<LateClose> watched);
+  void close_when_due(const std::shared_ptr<LateClose>& late);
+  void take_over_closes(JobId job);
   void close(const Reference& reference);
   void send_hold(Token token, const Holding& holding);
   void send_release(const End& end, Incarnation home);
@@ -217,6 +224,7 @@ class Holdings {
   absl::btree_map<Token, OpenHold> holds_;
   std::optional<std::vector<Token>> watched_;  // The holds that the action under way relies on.
   std::vector<std::shared_ptr<LateClose>> watched_closes_;
+  std::vector<std::weak_ptr<LateClose>> programs_closes_;  // Of read ends, until the home has answered.
   std::vector<std::shared_ptr<void>> watched_arrivals_;
   Token overdue_ = 0;  // When the timer next rings, the requests before this one have taken too long.
   Timer count_timer_;
