@@ -669,7 +669,7 @@ These were run by someone who wrote none of the product's changes. All full runs
 | 1710204 | Final | One machine, 10 nodes | 57 | 3,183 | Nothing broke |
 
 None lost confirmed data. All 3,027 comparisons of a picture with its clean render were equal, and P187 to P204 held wherever they were exercised.
-**The breaches were read from the records,** and no judge was changed for them. The leftover process was mended after these runs, and the rest are among [the known issues](../docs/known-issues.md).
+**The breaches were read from the records,** and no judge was changed for them. The leftover process was mended after these runs, and the rest are among [the known issues](../README.md#known-issues).
 
 | Breach | What the record shows | Verdict |
 |---|---|---|

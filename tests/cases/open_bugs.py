@@ -24,7 +24,7 @@ def exists(test):
 
 def complaints():
     bugs, readme = read(), (TOP / "README.md").read_text()
-    section = (TOP / "docs/known-issues.md").read_text()
+    section = readme.partition("\n## Known issues\n")[2]
     described = [bug for names in re.findall(r"^- .*\(((?:[a-z]+-\d+(?:, )?)+)\)$", section, re.M) for bug in names.split(", ")]
     if described != list(bugs):
         yield f"The known issues are {described}, but the open bugs are {list(bugs)}."
