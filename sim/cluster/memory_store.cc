@@ -64,7 +64,7 @@ Store::Page MemoryStore::read(const Store::Range& range) {
   ++calls_;
   const std::uint64_t moment = range.from ? range.from->moment : moment_;
   const Store::Entries& entries = range.from ? past_.at(moment) : entries_;
-  Store::Page page;
+  Store::Page page{.store_id = id_};
   auto entry = range.from ? entries.upper_bound(range.from->after) : entries.lower_bound(range.prefix);
   for (; entry != entries.end() && entry->first.starts_with(range.prefix); ++entry) {
     if (range.limit != 0 && page.entries.size() == range.limit) {

@@ -19,6 +19,13 @@ class MemoryStore {
   std::size_t calls() const { return calls_; }
   bool is_stalled() const { return agenda_.now() < stalled_until_; }
 
+  const Store::Entries& backup() const { return entries_; }
+  void restore(Store::Entries backup) {
+    entries_ = std::move(backup);
+    ++moment_;
+    ++id_;
+  }
+
   // One daemon's connection. Answers are handed to `deliver`, to be run in the daemon's own time.
   using Deliver = std::function<void(std::function<void()> answer)>;
   std::unique_ptr<Store> connect(NodeId node, Deliver deliver);
@@ -41,6 +48,7 @@ class MemoryStore {
   std::uint64_t moment_ = 0;                      // Counts commits.
   std::map<std::uint64_t, Store::Entries> past_;  // The moments that bookmarks name.
   std::size_t keys_read_ = 0, calls_ = 0;
+  std::uint64_t id_ = 1;
   Duration stalled_until_{};
 };
 

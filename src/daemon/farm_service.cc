@@ -254,7 +254,7 @@ void FarmService::revoke(const Session& session, RevokeTickets request,
                          const ClientCall<RevokeTickets>& call) {
   if (!session.is_operator()) return call.fail(Error::not_permitted, operators_only);
   const View& view = node_.roster().view();
-  const bool is_on_record = latest_revocation(view, request.user).asked_in >= request.up_to;
+  const bool is_on_record = revocation_under(revocation_key(request.user), view).asked_in >= request.up_to;
   if (!is_on_record && request.up_to <= view.number)
     set_setting_(revocation_key(request.user), Revocation{request.up_to, request.stamp}.text(), view.number);
   call.reply({view.number, is_on_record && are_settings_everywhere()});

@@ -140,7 +140,7 @@ void FolderWatch::review() {
   // A worker goes on while a folder that has just been declared is slow to answer.
   if (!why && is_looking_ && proof_ == FolderProof::none) why = *unanswered + " has not answered yet";
   if (why) proof_ = FolderProof::none;
-  if (!why && !is_looking_) proof_ = proof_of(settings_);
+  if (!why && !is_looking_) proof_ = proof_of(settings_, capacity_.tags);
   remark_ = why ? "it takes no work, since " + *why : "";
   if (!why && must_declare && own_tmp_.empty())
     remark_ = "it has no `scratch`, so jobs' /tmp is empty and read-only";

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/numbers.h"
+#include "link/restores.h"
 #include "membership/types.h"
 
 namespace vproc {
@@ -23,9 +24,8 @@ struct Revocation {
   std::string text() const { return fmt::format("{} {}", asked_in, stamp); }
 };
 
-// All zero if there has been none.
-inline Revocation latest_revocation(const View& view, Uid user) {
-  const auto setting = view.settings.find(revocation_key(user));
+inline Revocation revocation_under(const std::string& key, const View& view) {
+  const auto setting = view.settings.find(key);
   if (setting == view.settings.end()) return {};
   const std::string_view text = setting->second;
   const std::size_t blank = text.find(' ');
@@ -33,6 +33,12 @@ inline Revocation latest_revocation(const View& view, Uid user) {
   if (blank != std::string_view::npos)
     revocation.stamp = parse_number<std::uint32_t>(text.substr(blank + 1)).value_or(0);
   return revocation;
+}
+
+// All zero if there has been none. A restore may have lost anybody's, so it revokes everybody's tickets.
+inline Revocation latest_revocation(const View& view, Uid user) {
+  return std::ranges::max({revocation_under(restore_key, view), revocation_under(revocation_key(user), view)},
+                          {}, &Revocation::asked_in);
 }
 
 // Of all users. It changes with each new one.

@@ -118,7 +118,7 @@ Request promote_member_request(std::uint64_t id) {
 
 std::optional<Store::Page> parse_range(const std::string& root, std::string_view body) {
   return parse_answer<Store::Page>(body, [&](std::string_view header) {
-    Store::Page page;
+    Store::Page page{.store_id = number_in(header, ResponseHeader::cluster_id)};
     for (const std::string_view pair : all_in(body, RangeResponse::kvs)) {
       const std::string_view key = bytes_in(pair, KeyValue::key);
       if (key.starts_with(root))

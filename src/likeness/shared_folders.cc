@@ -19,7 +19,7 @@ using Kind = SharedFolder::Kind;
 
 constexpr std::array<std::string_view, 5> kinds{"ignored", "marker", "inode", "automounter", "undeclared"};
 constexpr std::string_view served_word = "served", counted_word = "counted",
-                           tag_word = "tag=", origin_word = "origin=", machine_word = "machine ";
+                           origin_word = "origin=", machine_word = "machine ";
 
 bool has_proof(Kind kind) { return kind == Kind::marker || kind == Kind::inode; }
 

@@ -1,6 +1,7 @@
 // The farm's shared folders are declared among its settings. likeness/shared_folders.h says what they mean.
 #pragma once
 
+#include <algorithm>
 #include <boost/crc.hpp>
 #include <functional>
 #include <map>
@@ -24,8 +25,21 @@ FolderSettings folder_settings_in(const Settings& all, TextOf text_of = {}) {
 // A node's word that it has all which certain settings ask of it.
 enum class FolderProof : std::uint32_t { none = 0, of_no_settings = 1 };
 
-inline FolderProof proof_of(const FolderSettings& folders) {
+// With its tag, it ends the setting of a folder that only some nodes need.
+inline constexpr std::string_view tag_word = "tag=";
+
+inline bool has_folder_for(const std::string& tag, const FolderSettings& folders) {
+  const std::string ending = ' ' + std::string(tag_word) + tag;
+  return std::ranges::any_of(folders, [&](const auto& folder) { return folder.second.ends_with(ending); });
+}
+
+// For a node that has these tags.
+template <class Tags>
+FolderProof proof_of(const FolderSettings& folders, const Tags& tags) {
   boost::crc_32_type sum;
+  for (const std::string& tag : tags) {
+    if (has_folder_for(tag, folders)) sum.process_bytes(tag.c_str(), tag.size() + 1);
+  }
   for (const auto& [key, value] : folders) {
     sum.process_bytes(key.c_str(), key.size() + 1);
     sum.process_bytes(value.c_str(), value.size() + 1);

@@ -158,8 +158,8 @@ bool Charter::can_take(const Charter& changes) const {
 }
 
 Charter Charter::changes_since(ViewNumber base) const {
-  Charter changes{protocol, cluster,          number,      term,     coordinators, former, lease,
-                  sound,    nearest_to_store, steady_seat, whole_in, settings,     {}};
+  Charter changes{protocol, cluster,          store_id,    number,   term,     coordinators, former, lease,
+                  sound,    nearest_to_store, steady_seat, whole_in, settings, unnumbered,   {}};
   for (const auto& entry : nodes) {
     if (entry.second.changed > base) changes.nodes.insert(changes.nodes.end(), entry);
   }
@@ -190,21 +190,43 @@ Charter Charter::successor() const {
   return next;
 }
 
+// A drain's reason and changes of tags belong to a machine, under whichever number it comes back. A node that
+// has only been given another name at its address stays closed too.
+Unnumbered Charter::take_orders_for(const Member& joiner) {
+  const auto orders_in = [](const Enrolment& record) {
+    return Unnumbered{record.member.machine, record.drain_reason, record.tag_changes};
+  };
+  const Enrolment& holder = nodes[joiner.node];
+  if (holder.member.machine == joiner.machine) return orders_in(holder);
+  Unnumbered orders;
+  if (holder.member.address == joiner.address) orders.drain_reason = holder.drain_reason;
+  for (const auto& [node, record] : nodes) {
+    if (record.member.machine == joiner.machine && record.member.address == joiner.address)
+      orders = orders_in(record);
+  }
+  if (const auto own = std::ranges::find(unnumbered, joiner.machine, &Unnumbered::machine);
+      own != unnumbered.end()) {
+    orders = std::move(*own);
+    unnumbered.erase(own);
+  }
+  if (!holder.drain_reason.empty() || holder.tag_changes) unnumbered.push_back(orders_in(holder));
+  if (unnumbered.size() > Unnumbered::most) unnumbered.erase(unnumbered.begin());
+  return orders;
+}
+
 Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_lease) {
   member.since = number;
   const NodeId node = member.node;
-  std::string drain_reason = nodes[node].drain_reason;
-  member.draining |= !drain_reason.empty();
-  auto tag_changes = std::move(nodes[node].tag_changes);
-  if (nodes[node].member.machine != member.machine) tag_changes.reset();
+  Unnumbered orders = take_orders_for(member);
+  member.draining |= !orders.drain_reason.empty();
   nodes[node] = {.member = std::move(member),
                  .nonce = nonce,
                  .lease = wanted_lease,
                  .alive = true,
                  .was_lossy = nodes[node].was_lossy,
                  .changed = number,
-                 .drain_reason = std::move(drain_reason)};
-  for (const auto& [tag, is_wanted] : tag_changes.or_blank()) change_tag(nodes[node], tag, is_wanted);
+                 .drain_reason = std::move(orders.drain_reason)};
+  for (const auto& [tag, is_wanted] : orders.tag_changes.or_blank()) change_tag(nodes[node], tag, is_wanted);
   return nodes[node];
 }
 
@@ -214,7 +236,7 @@ bool Charter::heed(NodeId node, FolderProof proof, bool is_joining) {
   bool works = proof != FolderProof::none && member.is_meant_to_work();
   if (works && (is_joining || !member.takes_work)) {
     const FolderSettings folders = folder_settings_in(settings, &Setting::value);
-    works = folders.empty() || proof == proof_of(folders);
+    works = folders.empty() || proof == proof_of(folders, member.capacity.tags);
   }
   if (works == member.takes_work) return false;
   Member& amended = amend(node).member;
@@ -258,7 +280,13 @@ std::optional<Error> Charter::objection_to(const RecordEdit& edit) const {
 
 bool Charter::edit(const RecordEdit& edit) {
   if (objection_to(edit) || nodes.at(edit.node).changed > edit.made_in) return false;
-  for (const auto& [tag, is_wanted] : edit.tags) change_tag(amend(edit.node), tag, is_wanted);
+  const FolderSettings folders = folder_settings_in(settings, &Setting::value);
+  for (const auto& [tag, is_wanted] : edit.tags) {
+    // A tag counts only once the node has proved the folders that go with it.
+    const bool is_new = is_wanted && !nodes.at(edit.node).member.capacity.tags.contains(tag);
+    if (is_new && has_folder_for(tag, folders)) heed(edit.node, FolderProof::none);
+    change_tag(amend(edit.node), tag, is_wanted);
+  }
   if (edit.forgets) forget(edit.node);
   set(last_edit_key, std::to_string(number));
   return true;

@@ -29,6 +29,14 @@ struct Enrolment {
   Box<std::map<std::string, bool>> tag_changes;
 };
 
+// What the operator has said of a machine whose number another has taken. It waits for that machine's return.
+struct Unnumbered {
+  static constexpr std::size_t most = 64;  // The oldest go first.
+  std::string machine;
+  std::string drain_reason;
+  Box<std::map<std::string, bool>> tag_changes;
+};
+
 // Its coordinators may not have heard of its end yet, and may still be granting leases.
 struct FormerTerm {
   ViewNumber ended_by = 0;
@@ -45,7 +53,8 @@ struct Charter {
   // MembershipOptions's, of the node that wrote it. First in every version, so that a mismatch can be
   // explained.
   std::uint32_t protocol = 0;
-  std::uint64_t cluster = 0;  // Random. Keeps daemons that outlived a wiped store away from its new users.
+  std::uint64_t cluster = 0;   // Random. Keeps daemons that outlived a wiped store away from its new users.
+  std::uint64_t store_id = 0;  // Of the store that it was written to. Earlier releases did not note it.
   ViewNumber number = 0;
   ViewNumber term = 0;  // The view that last changed the coordinators.
   std::vector<NodeId> coordinators;
@@ -58,6 +67,7 @@ struct Charter {
   NodeId steady_seat = no_node;  // As in a View.
   ViewNumber whole_in = 0;  // The last view that the store has whole. It has later ones as changes since.
   std::map<std::string, Setting> settings;
+  std::vector<Unnumbered> unnumbered;
   boost::container::flat_map<NodeId, Enrolment> nodes;
 
   const Enrolment* find_alive(NodeId node) const;
@@ -107,6 +117,9 @@ struct Charter {
   void appoint(std::vector<NodeId> successors);
   void name_nearest_to_store(NodeId coordinator);
   void end_term();
+
+ private:
+  Unnumbered take_orders_for(const Member& joiner);
 };
 
 inline constexpr std::size_t most_coordinators = 3;

@@ -1,6 +1,7 @@
 #include "membership/charter_sync.h"
 
 #include "base/invariant.h"
+#include "link/restores.h"
 #include "membership/stored_charter.h"
 #include "membership/view_fence.h"
 
@@ -8,8 +9,8 @@ namespace vproc::membership {
 namespace {
 
 constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
-// More than a node is likely to have missed.
-constexpr ViewNumber leap = 5000;
+// More views than a farm makes between a backup and its restore.
+constexpr ViewNumber least_leap = 500'000;
 // The square root of the largest cluster's size. An asker who is still asking after some referrals is
 // answered.
 constexpr std::size_t most_helpers = 64, most_referrals = 3;
@@ -18,9 +19,11 @@ constexpr Duration retry_delay = 250ms;
 
 }  // namespace
 
-CharterSync::CharterSync(Context& context, std::function<void(const NodeSet& changed)> advanced)
+CharterSync::CharterSync(Context& context, std::function<void(const NodeSet& changed)> advanced,
+                         std::function<void()> superseded)
     : context_(context),
       advanced_(std::move(advanced)),
+      superseded_(std::move(superseded)),
       overdue_(context.timers, [this] { miss_store(); }),
       retry_(context.timers, [this] { read_store(); }) {}
 
@@ -49,9 +52,9 @@ void CharterSync::read_changes() {
 }
 
 void CharterSync::read_record() {
-  context_.store.read(record_key, lifetime_.guard([this](const Result<Store::Entries>& entries) {
-    end_reading(entries.has_value());
-    if (entries) take_record(*entries);
+  context_.store.read_page({record_key}, lifetime_.guard([this](const Result<Store::Page>& page) {
+    end_reading(page.has_value());
+    if (page) take_record(*page);
   }));
 }
 
@@ -87,28 +90,36 @@ bool CharterSync::may_use(const Charter& charter) {
   return false;
 }
 
-void CharterSync::take_record(const Store::Entries& entries) {
-  std::optional<Charter> stored = charter_in(entries);
+void CharterSync::take_record(const Store::Page& page) {
+  std::optional<Charter> stored = charter_in(page.entries);
   if (!stored) return context_.log("the store's {} is damaged", record_key);
   if (!may_use(*stored)) return;
-  if (context_.charter.number != 0 && stored->cluster != context_.charter.cluster) {
+  const Charter& ours = context_.charter;
+  if (ours.number != 0 && stored->number == 0)
     return context_.log("the store has lost this cluster's record: stop every daemon, then start them");
-  }
-  if (stored->number < context_.charter.number) return disown(stored->number);
-  if (!std::exchange(loaded_, true) || stored->number > context_.charter.number) adopt(std::move(*stored));
+  if (ours.number != 0 && stored->cluster != ours.cluster) return superseded_();
+  store_id_ = page.store_id;
+  const bool is_restored = stored->store_id != 0 && stored->store_id != store_id_;
+  if (is_restored || stored->number < ours.number) return begin_new_cluster(std::move(*stored));
+  if (!std::exchange(loaded_, true) || stored->number > ours.number) adopt(std::move(*stored));
 }
 
 // A store that has gone back would let a restarted coordinator make other views under the numbers of those
-// that were lost. Putting ours back is no cure, since it may not be the last. So the store gets a record that
-// no running daemon can use. If it was only our read that was old, the fence refuses this.
-void CharterSync::disown(ViewNumber stored) {
-  Charter fresh = context_.charter;
-  fresh.cluster = context_.random();
-  fresh.number += leap;
-  Store::Transaction swap{.expected = {view_fence(stored)}, .writes = writes_of_whole(fresh)};
-  write(in_steps(std::move(swap)), [this, stored](Result<bool> made) {
-    if (made && *made)
-      context_.log("the store has gone back from view {} to {}", context_.charter.number, stored);
+// that were lost, and let a daemon from before write to it. Putting our charter back is no cure, since it may
+// not be the last. So the store's own record gets a name and a number that no running daemon has, and every
+// write is fenced by that number. It is random, since one backup may be restored twice. If it was only our
+// read that was old, the fence refuses this.
+void CharterSync::begin_new_cluster(Charter stored) {
+  const ViewNumber found = stored.number;
+  stored.cluster = context_.random();
+  stored.store_id = store_id_;
+  stored.number = std::max(found, context_.charter.number) + least_leap + context_.random() % least_leap;
+  stored.set(restore_key, fmt::format("{} {}", stored.number, static_cast<std::uint32_t>(context_.random())));
+  Store::Transaction swap{.expected = {view_fence(found)}, .writes = writes_of_whole(stored)};
+  write(in_steps(std::move(swap)), [this, found, first = stored.number](Result<bool> made) {
+    if (!made.value_or(false)) return;
+    context_.log("the store has gone back to view {}: a new cluster begins, at {}", found, first);
+    read_store();
   });
 }
 
@@ -126,6 +137,7 @@ void CharterSync::commit(Charter next) {
   INVARIANT(!committing_ && next.number == context_.charter.number + 1, "view {} is out of turn",
             next.number);
   committing_ = true;
+  if (next.store_id == 0) next.store_id = store_id_;
   // Another version must find our protocol in the only record that it may know of.
   const bool is_upgrade =
       std::exchange(next.protocol, context_.options.protocol) != context_.options.protocol;

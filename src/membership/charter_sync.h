@@ -10,7 +10,9 @@ namespace vproc::membership {
 class CharterSync {
  public:
   // `advanced` is called after each change of the charter, and never from inside a public call but `on`.
-  CharterSync(Context& context, std::function<void(const NodeSet& changed)> advanced);
+  // `superseded` is called when the store is found to have a later cluster, which this daemon cannot join.
+  CharterSync(Context& context, std::function<void(const NodeSet& changed)> advanced,
+              std::function<void()> superseded);
 
   // False until the store has been read once.
   bool is_loaded() const { return loaded_; }
@@ -46,8 +48,8 @@ class CharterSync {
   void end_reading(bool is_answered);
   void miss_store();
   bool may_use(const Charter& charter);
-  void take_record(const Store::Entries& entries);
-  void disown(ViewNumber stored);
+  void take_record(const Store::Page& page);
+  void begin_new_cluster(Charter stored);
   void write(std::vector<Store::Transaction> steps, std::function<void(Result<bool>)> done);
   void announce();
   void adopt(Charter charter);
@@ -56,6 +58,8 @@ class CharterSync {
 
   Context& context_;
   std::function<void(const NodeSet& changed)> advanced_;
+  std::function<void()> superseded_;
+  std::uint64_t store_id_ = 0;  // As the store last gave it.
   bool loaded_ = false;
   bool reading_ = false;
   bool committing_ = false;

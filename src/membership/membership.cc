@@ -42,7 +42,8 @@ class Membership::Agent {
                .edits = EditWishes(context),
                .draining = context.options.draining,
                .folders = context.options.folders},
-        charter_sync_(context, [this](const NodeSet& changed) { follow_charter(changed); }),
+        charter_sync_(
+            context, [this](const NodeSet& changed) { follow_charter(changed); }, [this] { give_way(); }),
         path_check_(
             context, [this] { return lease ? lease->suspects() : NodeSet(); },
             [this] { follow_path_check(); }),
@@ -76,6 +77,7 @@ class Membership::Agent {
   void follow_path_check();
   void appeal();
   void end_incarnation();
+  void give_way();
   bool lacks_proof() const { return is_cut_off() && !path_check_.has_proof(); }
   bool is_displaced() const;
   void join();
@@ -93,6 +95,7 @@ class Membership::Agent {
   std::uint64_t nonce_;
   bool may_replace_coordinators_;
   bool is_unanswered_ = false;  // As a joiner, for some seconds.
+  bool is_superseded_ = false;  // The store has a later cluster.
   bool ended_lossy_ = false;    // Its last incarnation did.
   ViewNumber complained_of_ = 0;
   ViewNumber will_made_in_ = 0;
@@ -247,7 +250,16 @@ void Membership::Agent::end_incarnation() {
   if (left_) std::exchange(left_, nullptr)();
 }
 
+// The later cluster knows nothing of this daemon's processes, and may be running the same jobs.
+void Membership::Agent::give_way() {
+  if (std::exchange(is_superseded_, true)) return;
+  context.log("the store has been restored or founded anew, and this daemon is from before that");
+  if (lease) end_incarnation();
+  join_timer_.set(0s);
+}
+
 bool Membership::Agent::is_displaced() const {
+  if (is_superseded_) return true;
   const MembershipOptions& options = context.options;
   const auto record = context.charter.nodes.find(options.node);
   if (!options.claimed_in || record == context.charter.nodes.end()) return false;

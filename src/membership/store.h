@@ -40,6 +40,7 @@ class Store {
   struct Page {
     Entries entries;
     std::optional<Bookmark> next;  // Empty on the last.
+    std::uint64_t store_id = 0;    // A restore from a backup gives the store another.
   };
 
   virtual ~Store() = default;

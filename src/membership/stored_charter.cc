@@ -37,6 +37,12 @@ constexpr auto fields<Enrolment> = std::tuple{
     Field{11, &Enrolment::was_lossy}, Field{12, &Enrolment::tag_changes},
 };
 template <>
+constexpr auto fields<Unnumbered> = std::tuple{
+    Field{1, &Unnumbered::machine},
+    Field{2, &Unnumbered::drain_reason},
+    Field{3, &Unnumbered::tag_changes},
+};
+template <>
 constexpr auto fields<FormerTerm> = std::tuple{
     Field{1, &FormerTerm::ended_by},
     Field{2, &FormerTerm::coordinators},
@@ -50,7 +56,7 @@ constexpr auto fields<Charter> = std::tuple{
     Field{4, &Charter::coordinators}, Field{5, &Charter::former},           Field{6, &Charter::lease},
     Field{7, &Charter::sound},        Field{8, &Charter::nearest_to_store}, Field{9, &Charter::settings},
     Field{10, &Charter::nodes},       NotStored{11, &Charter::protocol},    Field{12, &Charter::steady_seat},
-    Field{13, &Charter::whole_in},
+    Field{13, &Charter::whole_in},    Field{14, &Charter::store_id},        Field{15, &Charter::unnumbered},
 };
 
 }  // namespace vproc::stored

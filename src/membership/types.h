@@ -153,8 +153,8 @@ struct MembershipHooks {
   // The incarnation is over: destroy its processes and all its state before returning. Unless the node is
   // leaving, it then rejoins by itself.
   std::function<void()> expelled;
-  // The number that this daemon claimed has been forgotten or given to another, so it joins no more. It must
-  // start again, and claim anew.
+  // The number that this daemon claimed has been forgotten or given to another, or the store has a later
+  // cluster. So it joins no more, and must start again.
   std::function<void()> displaced;
   // The lease was extended, to Membership::lease_end().
   std::function<void()> lease_extended;

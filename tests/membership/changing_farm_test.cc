@@ -129,6 +129,26 @@ TEST(Numbers, AClaimThatWasNeverUsedIsTakenOverWhenNoNumberIsLeft) {
   EXPECT_EQ(farm.claim("next", "10.0.0.2:7402", max_node), max_node);
 }
 
+TEST(Numbers, AReasonAndTagsStayWithTheirMachineWhenAnotherTakesItsNumber) {
+  membership::Charter charter;
+  const auto join = [&](int node, const std::string& machine) {
+    charter = charter.successor();
+    return charter.admit({.node = NodeId(node), .machine = machine, .address = machine + ":7402"}, 0, 1s);
+  };
+  join(4, "new");
+  charter.amend(NodeId{4}).drain_reason = "bad fan";
+  EXPECT_TRUE(charter.edit({.node = NodeId{4}, .tags = {{"gpu", true}}, .made_in = charter.number}));
+  const membership::Enrolment repaired = join(4, "repaired");
+  EXPECT_FALSE(repaired.member.draining);
+  EXPECT_TRUE(repaired.member.capacity.tags.empty());
+  charter = membership::decode_stored_charter(membership::encode_stored_charter(charter)).value();
+  const membership::Enrolment moved = join(5, "new");
+  EXPECT_EQ(moved.drain_reason, "bad fan");
+  EXPECT_TRUE(moved.member.draining);
+  EXPECT_TRUE(moved.member.capacity.tags.contains("gpu"));
+  EXPECT_TRUE(charter.unnumbered.empty());
+}
+
 void expect_a_forgotten_daemon_to_stay_out(std::uint64_t seed) {
   ChangingFarm farm(seed, [](MembershipOptions& options) { options.claimed_in = 0; });
   Fleet& fleet = farm.fleet;
