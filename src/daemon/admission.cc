@@ -8,6 +8,7 @@
 #include "agent/orders.h"
 #include "base/numbers.h"
 #include "daemon/revocations.h"
+#include "spawner/keepers_roll.h"
 
 namespace vproc {
 namespace {
@@ -63,13 +64,15 @@ std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::
   if (net::has_expired(ticket)) return says("has expired");
   if (!credentials.accepts(ticket.secret)) return says("is older than the cluster's secret");
   const Revocation latest = latest_revocation(view, ticket.identity.uid);
-  if (latest.asked_in != 0 && ticket.stamp != latest.stamp) return says("has been revoked");
+  if (latest.asked_in != 0 && ticket.stamp != latest.stamp)
+    return says(latest.asked_in == restored_in(view) ? "was revoked by a restore of etcd"
+                                                     : "has been revoked");
   return std::nullopt;
 }
 
 // A job's processes can neither regain the right to new privileges, nor cease to descend from their spawner,
-// which adopts their orphans.
-InJob find_if_in_job(int socket, std::size_t& looks) {
+// which adopts their orphans, or from a kept frame's keeper, which outlives daemons.
+InJob find_if_in_job(int socket, std::size_t& looks, const std::function<bool(pid_t)>& is_attended) {
   const std::optional<pid_t> caller = net::peer_pid(socket);
   const std::optional<Uid> user = net::peer_uid(socket);
   if (!caller || !user) return InJob::maybe;
@@ -81,6 +84,7 @@ InJob find_if_in_job(int socket, std::size_t& looks) {
   if (ids == std::string::npos || status.find(id, ids) > status.find('\n', ids + 1)) return InJob::maybe;
   if (status.find("\nNoNewPrivs:\t0\n") != std::string::npos) return InJob::no;
   const std::string spawners_name = fmt::format("Name:\t{}\n", agent::spawner_name);
+  const std::string keepers_name = fmt::format("Name:\t{}\n", spawner::keeper_name);
   pid_t process = *caller;
   for (int ancestors = 0; ancestors < most_ancestors; ++ancestors) {
     looks += 1 + status.size() / 4096;
@@ -88,6 +92,7 @@ InJob find_if_in_job(int socket, std::size_t& looks) {
     const std::optional<pid_t> parent = parent_in(status);
     if (!parent) return InJob::maybe;
     if (status.starts_with(spawners_name)) return *parent == ::getpid() ? InJob::of_this_node : InJob::maybe;
+    if (status.starts_with(keepers_name)) return is_attended(process) ? InJob::of_this_node : InJob::maybe;
     // A process that is reaped while its status is read seems to have no parent too, but cannot be read
     // again.
     if (*parent == 0) return parent_in(status_of(process)) != 0 ? InJob::maybe : InJob::no;

@@ -1,6 +1,7 @@
 // What a client that has proved who it is may do. SECURITY.md gives the reasons.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -44,8 +45,9 @@ std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::
 
 // Whether the process at the other end of a Unix socket belongs to a job, of any node of this machine. A
 // caller that may gets no ticket, or a ticket could run a job that fetches its successor. `looks` counts the
-// ancestors that it has looked at for this user lately. After too many it cannot tell.
+// ancestors that it has looked at for this user lately. After too many it cannot tell. `is_attended` says
+// whether the keeper with that PID has a frame whose job is on this node.
 enum class InJob : std::uint8_t { no, maybe, of_this_node };
-InJob find_if_in_job(int socket, std::size_t& looks);
+InJob find_if_in_job(int socket, std::size_t& looks, const std::function<bool(pid_t)>& is_attended);
 
 }  // namespace vproc

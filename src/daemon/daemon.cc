@@ -213,7 +213,7 @@ MembershipThread::Hooks Daemon::membership_hooks() {
   };
   hooks.displaced = [this] {
     if (phase_ != Phase::serving) return;
-    spdlog::info("starting again, since this node's number has been forgotten or given to another");
+    spdlog::info("starting again, since this node's number or its cluster is no longer its own");
     wants_restart_ = true;
     stop();
   };
@@ -516,9 +516,10 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
     looks_count_until_ = timers_.now() + 1s;
   }
   // This is decided now even if no passport is needed yet, since the caller's PID may later be another's.
-  const InJob in_job =
-      client.is_local() ? find_if_in_job(connection->channel().fd(), looks_at_callers_[client.identity.uid])
-                        : InJob::no;
+  const auto is_attended = [this](pid_t keeper) { return services_->keepers().jobs().contains(keeper); };
+  const InJob in_job = client.is_local() ? find_if_in_job(connection->channel().fd(),
+                                                          looks_at_callers_[client.identity.uid], is_attended)
+                                         : InJob::no;
   const bool may_have_passport = client.is_local() && client.could_read_passport && in_job == InJob::no;
   if (may_have_passport && (client.wants_passport || has_other_machines())) {
     welcome.passport = passport_for(identity);

@@ -16,17 +16,13 @@ const Job* find_stamped_job(const Kernel& kernel, Uid user, std::optional<std::u
   return nullptr;
 }
 
-bool may_be_in_neighbours_job(const Session& session, const Roster& roster) {
-  return session.in_job == InJob::maybe && roster.machines().nodes_beside(roster.here()).size() > 1;
-}
-
 }  // namespace
 
 std::optional<std::uint32_t> stamp_for_job_of(const Session& session, const Kernel& kernel,
                                               const Roster& roster) {
   if (session.in_job == InJob::no) return session.ticket_stamp;
   const Uid user = session.caller().uid;
-  if (!may_be_in_neighbours_job(session, roster) && find_stamped_job(kernel, user, std::nullopt) == nullptr)
+  if (session.in_job == InJob::of_this_node && find_stamped_job(kernel, user, std::nullopt) == nullptr)
     return std::nullopt;
   return latest_revocation(roster.view(), user).stamp;
 }
@@ -36,7 +32,7 @@ std::optional<client::Failure> objection_of_revocation(const Session& session, c
   const Uid user = session.caller().uid;
   const Revocation latest = latest_revocation(roster.view(), user);
   if (session.in_job == InJob::no || latest.asked_in == 0) return std::nullopt;
-  if (may_be_in_neighbours_job(session, roster))
+  if (session.in_job == InJob::maybe)
     return client::Failure{
         Error::unavailable,
         "since your tickets have been revoked, a job starts others only through its own node"};

@@ -1,6 +1,7 @@
 // A job that came by a ticket bears that ticket's stamp, and so does any job that it starts. Once the ticket
 // is revoked, such a job starts no other. A node knows only that a caller is in some job of its user's, so it
-// goes by all of those that it has.
+// goes by all of those that it has. A caller that may be in a job which the node lacks is taken for the
+// worst.
 #pragma once
 
 #include "daemon/session.h"
