@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/job_names.h"
+#include "os/empty_folder.h"
 #include "os/own_folder.h"
 #include "spawner/job_view.h"
 
@@ -37,7 +38,7 @@ void sweep_store(const std::string& store, const std::set<JobId>& ended, std::se
         found.st_nlink == 0)
       continue;
     const fs::path files = entry->path() / OwnFolder::files;
-    if (ended.contains(*job)) fs::remove_all(files, ignored);
+    if (ended.contains(*job)) os::remove_tree(folder.get(), std::string(OwnFolder::files));
     fs::remove(files, ignored);
     if (!fs::remove(entry->path(), ignored)) kept.insert(*job);
   }

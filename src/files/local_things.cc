@@ -16,6 +16,7 @@
 #include "files/log_files.h"
 #include "files/operations.h"
 #include "files/tmpdir.h"
+#include "os/empty_folder.h"
 #include "os/own_folder.h"
 
 namespace vproc::files {
@@ -24,8 +25,6 @@ namespace {
 namespace fs = std::filesystem;
 using local::Reply;
 using Outcome = OrErrno<Reply>;
-
-constexpr int deepest_folder = 256;
 
 tl::unexpected<int> failure(int error = errno) { return tl::unexpected(error); }
 
@@ -71,10 +70,6 @@ OrErrno<struct statx> status_of(const Handle& file) {
 }
 
 bool is_ours(const struct statx& status) { return status.stx_uid == geteuid(); }
-bool is_mount_point(const struct statx& status) {
-  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-}
-
 bool exists(const Thing& thing, OpenSockets& sockets) {
   if (thing.is_numbered_socket()) return sockets.has(thing);
   if (thing.kind > Thing::Kind::socket || !thing.name.starts_with('/')) return exists_in_kernel(thing);
@@ -194,23 +189,6 @@ Outcome carry_out(const local::MakeFolder& folder) {
   });
 }
 
-void remove_contents(const Handle& folder, int depth);
-
-void remove_entry(const Handle& folder, const std::string& name, int depth) {
-  if (unlinkat(folder.fd(), name.c_str(), 0) == 0) return;
-  remove_contents(Handle(folder.fd(), name, O_PATH | O_DIRECTORY), depth + 1);
-  unlinkat(folder.fd(), name.c_str(), AT_REMOVEDIR);
-}
-
-// Builds leave folders that even their owner may not change.
-void remove_contents(const Handle& folder, int depth) {
-  const auto status = status_of(folder);
-  if (!status || is_mount_point(*status) || depth == deepest_folder) return;
-  chmod(folder.path().c_str(), S_IRWXU);
-  for (const std::string& name : names_in(folder.path()).value_or(std::vector<std::string>{}))
-    remove_entry(folder, name, depth);
-}
-
 // Theirs is the one folder that is made with no marker, and whose inode nobody notes.
 bool is_of_receipts(const local::Remove& removal) { return removal.inode == 0 && removal.marker.empty(); }
 
@@ -227,7 +205,7 @@ bool is_receipt(const Handle& folder, const std::string& name) {
 // In a directory that a team shares, anybody may have given another of the user's folders this name.
 void remove_receipts(const Handle& folder) {
   for (const std::string& name : names_in(folder.path()).value_or(std::vector<std::string>{})) {
-    if (is_receipt(folder, name)) remove_entry(folder, name, 0);
+    if (is_receipt(folder, name)) os::remove_tree(folder.fd(), name);
   }
 }
 
@@ -244,7 +222,7 @@ int empty_out(const local::Remove& removal) {
   if (is_of_receipts(removal)) {
     remove_receipts(folder);
   } else {
-    remove_contents(folder, 0);
+    os::empty_folder(folder.fd());
   }
   return 0;
 }
