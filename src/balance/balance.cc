@@ -174,6 +174,7 @@ Balance::DrainReport Balance::answer(const DrainOrder& order) {
   if (!order.turn)
     return {.order = order.order, .answer = {{since, turns_.next()}, {.waiting_for = "the order"}}};
   if (order.turn->since != since) return {order.order, Error::unavailable};
+  if (!turns_.has_given(order.turn->number)) return {order.order, Error::invalid};
   const std::optional<DrainWish> wish = turns_.admit(order.turn->number, *permitted);
   if (!wish) return {order.order, Error::refused};
   closing_.note_order(*wish, order.user);

@@ -23,6 +23,7 @@ struct DrainAnswer {
 class DrainTurns {
  public:
   std::uint64_t next() { return ++last_given_; }
+  bool has_given(std::uint64_t turn) const { return turn <= last_given_; }
 
   // What later commands have left of that wish, if anything.
   std::optional<DrainWish> admit(std::uint64_t turn, DrainWish wish) {
