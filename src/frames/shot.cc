@@ -23,8 +23,22 @@ std::vector<std::string> files_for(const std::vector<std::string>& words, FrameS
   return files;
 }
 
+// No frame's number is longer.
+FrameNumber widest_of(const std::vector<FrameNumber>& frames) {
+  const auto [least, most] = std::ranges::minmax(frames);
+  return std::to_string(least).size() > std::to_string(most).size() ? least : most;
+}
+
+std::size_t size_when_filled(std::string_view word, FrameNumber frame) {
+  return fill_in(word, {frame, frame}, frame).size();
+}
+
+// It takes about as long to fill in a placeholder as to copy so many bytes.
+std::size_t cost_of_placeholders(std::string_view word) { return 16 * std::ranges::count(word, '{'); }
+
 std::optional<std::string> objection_to_size(const room::NeedOptions& options,
                                              std::span<const std::string_view> command) {
+  constexpr const char* too_long = "--each: the command and the names of its files may have 1 MiB";
   const auto& [inputs, outputs] = options.files;
   const std::size_t frames = options.each->frames.size();
   std::vector<std::string_view> files(inputs.begin(), inputs.end());
@@ -32,11 +46,20 @@ std::optional<std::string> objection_to_size(const room::NeedOptions& options,
   std::size_t bytes = 0, bytes_per_frame = 0;
   for (const std::string_view word : command) bytes += word.size() + 1;
   for (const std::string_view word : files) bytes += word.size() + 1;
-  if (bytes > most_shot_bytes) return "--each: the command and the names of its files may have 1 MiB";
+  if (bytes > most_shot_bytes) return too_long;
+  const FrameNumber widest = widest_of(options.each->frames);
+  bytes = 0;
+  for (const std::string_view word : command) bytes += size_when_filled(word, widest) + 1;
+  for (const std::string_view word : files) bytes += size_when_filled(word, widest) + 1;
+  if (bytes > most_shot_bytes) return too_long;
+  if (size_when_filled(options.labels.or_blank().log, widest) > room::NeedLabels::longest_log)
+    return fmt::format("--log: its path may have {} bytes, with the frame in it",
+                       room::NeedLabels::longest_log);
   if (outputs.size() * frames > most_shot_outputs)
     return fmt::format("--each: the frames may have {} files of -o in all", most_shot_outputs);
   for (const std::string_view word : files) {
-    if (names_each_frame(word)) bytes_per_frame += sizeof(std::string) + fill_in(word, {}, 0).size();
+    if (names_each_frame(word))
+      bytes_per_frame += sizeof(std::string) + size_when_filled(word, widest) + cost_of_placeholders(word);
   }
   if (bytes_per_frame * std::min<std::size_t>(options.each->chunk.value_or(1), frames) > most_chunk_bytes)
     return "--chunk: the names of one chunk's files may have 16 MiB";

@@ -15,7 +15,7 @@ namespace vproc::room {
 namespace {
 
 constexpr std::size_t longest_label = 32, most_labels = 16, most_programs = 64;
-constexpr std::size_t longest_name = 200, longest_log = 4095;
+constexpr std::size_t longest_name = 200;
 constexpr std::uint32_t largest_number = 1'000'000;
 constexpr double largest_size = 0x1p50;
 constexpr std::string_view units = "KMGT";
@@ -125,7 +125,7 @@ Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_vi
   if (option == "-i") return add_file(options.files.inputs, value);
   if (option == "-o") return add_file(options.files.outputs, value);
   if (option == "--name") return set_text(options.labels.ensure().name, value, longest_name);
-  if (option == "--log") return set_text(options.labels.ensure().log, value, longest_log);
+  if (option == "--log") return set_text(options.labels.ensure().log, value, NeedLabels::longest_log);
   if (option == "--each") return set_frames(options.each.ensure(), value);
   if (option == "--chunk")
     return parse_whole(value, 1).map([&](std::uint32_t frames) { options.each.ensure().chunk = frames; });

@@ -56,6 +56,7 @@ struct NeedFiles {
 
 // As given by --name and --log.
 struct NeedLabels {
+  static constexpr std::size_t longest_log = 4095;
   std::string name, log;
   std::optional<FrameSpan> frames;  // If it is one of the needs of --each.
 };

@@ -105,6 +105,10 @@ bool Each::queue_next(Process& process) {
   const auto place = is_new ? static_cast<std::uint32_t>(batch_.children.size()) : batch_.due_again.back();
   const FrameSpan chunk = batch_.shot.chunks[place];
   room::NeedOptions options = batch_.shot.options_for(chunk);
+  for (const auto* names : {&options.files.inputs, &options.files.outputs}) {
+    for (const std::string& name : *names) process.burn(name.size());
+  }
+  process.burn(options.labels->log.size());
   options.terms.is_replaceable = replaces_needs();
   if (is_new) make_folders(process, options);
   if (batch_.children.empty()) catch_signals();
@@ -112,7 +116,7 @@ bool Each::queue_next(Process& process) {
   for (const Text& word : state_.arguments.list()) {
     const bool is_plain = word.view().find('{') == std::string_view::npos;
     command.push_back(is_plain ? word : Text(frames::fill_in(word, chunk, chunk.first)));
-    process.burn(word.size());
+    process.burn(command.back().size());
   }
   process.effort.add(options.files.inputs.size() + options.files.outputs.size());
   const Result<Vproc*> forked = self_->fork(make_need(process, std::move(options), command, batch_.is_own,

@@ -101,6 +101,14 @@ bool is_on_path(Process& process, std::string_view name) {
   return found || found.error() != ENOENT;
 }
 
+// Of a `need` that cannot be understood, any word may be the command. What follows a function's name may be
+// secret: see Waiter::command_words.
+std::span<const Text> public_part_of(std::span<const Text> operands, const State& state) {
+  const auto function = std::ranges::find_if(
+      operands, [&](const Text& word) { return state.functions->find(word) != nullptr; });
+  return {operands.begin(), function == operands.end() ? function : std::next(function)};
+}
+
 // A program's licences and tags, by `vp run --need`, are not lost to a `need` that names it.
 void add_programs_own_need(const Vproc& self, std::span<const Text> command, room::Need& need) {
   const std::vector<Text> operands = under_job_need(self, command.front(), command);
@@ -136,7 +144,7 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   room::Parsed<room::NeedOptions> options = room::parse_need(words);
   const auto misused = [&](std::string message) {
     State state = state_for_need(process);
-    state.arguments = make_arguments(operands);
+    state.arguments = make_arguments(public_part_of(operands, state));
     Wish wish{.queued = process.services.room.wall_time(), .misuse = std::move(message)};
     if (options) wish.labels = std::move(options->labels);
     return make_waiter(process.services, {std::move(state), std::move(wish)});
@@ -268,6 +276,13 @@ NeedFacts Waiter::facts() const {
   return facts;
 }
 
+// The history is told of these as the need is made, with its paths made absolute.
+std::size_t Waiter::labels_footprint() const {
+  const auto& [name, log, chunk] = wish_.labels.or_blank();
+  const std::size_t paths = (log.empty() ? 0 : 1) + (wish_.files.outputs.empty() ? 0 : 1);
+  return name.size() + log.size() + paths * state_.settings->folder.path.size();
+}
+
 // Every user can read it, so it tells no more of a function's arguments than `command_words` does.
 std::uint32_t Waiter::digest() const {
   if (self_->job().receipts.empty() || !wish_.labels.or_blank().name.empty()) return 0;
@@ -314,11 +329,19 @@ void Waiter::give_up(Status status) {
 }
 
 bool Waiter::settle_in() {
-  enrol();
   if (!std::exchange(is_weighed_, true)) weigh();
   const bool is_new = !files_charge_.has_account();
-  if (is_new) files_charge_ = Charge(&self_->memory(), copies_at_start * footprint_of(wish_.files));
-  if (is_too_large() || (is_new && files_charge_.bytes() > short_names && files_charge_.is_account_full())) {
+  if (is_new)
+    files_charge_ =
+        Charge(&self_->memory(), copies_at_start * (footprint_of(wish_.files) + labels_footprint()));
+  const bool is_refused =
+      is_too_large() || (is_new && files_charge_.bytes() > short_names && files_charge_.is_account_full());
+  if (is_refused) {  // Its paths would be on their way to the coordinators when nobody pays for them.
+    wish_.files = {};
+    if (wish_.labels) wish_.labels->log.clear();
+  }
+  enrol();
+  if (is_refused) {
     fail(describe(Error::out_of_memory), 1);
     return false;
   }

@@ -72,6 +72,7 @@ class Waiter : public Shell {
 
  private:
   NeedFacts facts() const;
+  std::size_t labels_footprint() const;
   std::uint32_t digest() const;
   Attempt record() const;
   void enrol();
