@@ -1,14 +1,13 @@
 .PHONY: test-upgrade
-RELEASE ?= 9c80b441
-RELEASED = $(BUILD)/released-$(RELEASE)
+RELEASES ?= 9c80b441 cf83a5f4
 
-# Builds the last release from the history, and upgrades a working farm from it. Needs root.
-test-upgrade: all $(RELEASED)/build/bin/vpd
+# Builds the last releases from the history, and upgrades a working farm from each. Needs root.
+test-upgrade: all $(RELEASES:%=$(BUILD)/released-%/build/bin/vpd)
 	@tools/install-packages tools/packages/test.txt
 	cmake --build $(BUILD) -j $(JOBS) --target nfs-like
-	tests/upgrade/run $(BUILD)/bin $(RELEASED)/build/bin
+	for release in $(RELEASES); do tests/upgrade/run $(BUILD)/bin $(BUILD)/released-$$release/build/bin || exit; done
 
-$(RELEASED)/build/bin/vpd:
-	mkdir -p $(RELEASED)
-	git archive $(RELEASE) | tar -x -C $(RELEASED)
-	$(MAKE) -C $(RELEASED) BUILD=build
+$(BUILD)/released-%/build/bin/vpd:
+	mkdir -p $(BUILD)/released-$*
+	git archive $* | tar -x -C $(BUILD)/released-$*
+	$(MAKE) -C $(BUILD)/released-$* BUILD=build

@@ -1,11 +1,11 @@
 # shellcheck shell=bash
-# A farm works under the release in /mnt/released, is stopped in the middle of a shot, and starts under this build.
+# A farm works under the release in /mnt/installed, and is upgraded to this build in the middle of several shots, by the manual's steps.
 # Receipts name their files' inodes and times, so unlike etcd's records they cannot be recorded once and kept.
 cat >render <<'END'
 #!/bin/sh
 echo "$1:${VP_RESUME:-0}" >>runs
 echo half >>"$1.exr"
-[ "$1" != long ] || [ -e upgraded ] || sleep 1000
+[ "$1" != long ] || [ -e upgraded ] || ${HOLD:-sleep 1000}
 [ "$1" != bad ] || [ -e upgraded ] || exit 3
 END
 cat >shot <<'END'
@@ -15,14 +15,8 @@ END
 chmod +x render shot
 echo scene >scene
 
-everywhere() {
-	local n
-	for n in 1 2 3; do start "step$n" on "$n" "$@"; done
-	for n in 1 2 3; do
-		finish "step$n" 60
-		[ "$status" = 0 ] || fail "$seen"
-	done
-}
+. manual/manual.sh
+. lib/kept.sh
 history_of() { for command in frames failures; do on 1 vp "$command" --json "$1"; done; }
 ended_jobs() { on 1 vp jobs --json | jq 'map(select(.name | startswith("ended")))'; }
 # A later release may give more fields.
@@ -30,10 +24,12 @@ has_all_of() { jq -en --slurpfile old "$1" --slurpfile new "$2" '[$old, $new] | 
 	all($a | paths(scalars); . as $path | ($a | getpath($path)) == ($b | getpath($path))) and ($a | map(length)) == ($b | map(length))' >/dev/null; }
 has_frames() { on 1 vp frames --json "$1" | jq -e "length >= $2" >/dev/null; }
 
-own_path=$PATH
-PATH=/mnt/released:$PATH
+PATH=/mnt/installed:$PATH
+is_from_0_4() { [ -e has-kept-frames ]; }
+[[ $(vp run --help) != *--after* ]] || touch has-kept-frames
 ignored='' plan='--cores 4' machines 3 # The wide shot holds seven cores.
 caching='' file_server 1 2 3
+! is_from_0_4 || mark 1 /mnt/files
 on 1 vp count licence 7 >/dev/null
 on 1 vp share show 3 >/dev/null
 for n in $(seq 20); do
@@ -52,17 +48,24 @@ expect 3 ""
 unfinished=$(on 1 vp run --detach --retry 2 --name unfinished ./shot c d long)
 await test -s long.exr
 await has_frames "$unfinished" 2
+if is_from_0_4; then
+	after=$(on 1 vp run --detach --after unfinished --name after -c 'echo >>published')
+	mkdir kept
+	(cd kept && write_kept_renderer)
+	kept=$(on 1 env -C kept vp run --detach --retry 1 --name kept need --keep=300 --retry 0 -i scene -o k.exr ./render k)
+	await has_ticks kept/k 3
+fi
 sleep 12 # The history is written late.
 records() { history_of "$failed"; ended_jobs; on 1 vp share --json | jq 'map({name, weight})'; }
 records >before
-everywhere vp cluster down --keep
 
-PATH=$own_path
 mv runs runs.before
 touch upgraded
-everywhere vp cluster up
-on 1 vp nodes | grep -F 'run `vp cluster mark`' >/dev/null || fail "no node names the upgrade's step"
-mark 1
+upgrade_whole_farm
+if ! is_from_0_4; then
+	on 1 vp nodes | grep -F 'run `vp cluster mark`' >/dev/null || fail "no node names the upgrade's step"
+	mark 1
+fi
 try unfinished 60 on 1 vp wait "$unfinished"
 expect 0 ""
 try failed 30 on 1 vp wait "$failed"
@@ -79,3 +82,13 @@ expect 0 ""
 try runs 5 cat runs
 expect 0 "long:0 bad:0" # The release kept no checkpoint folder.
 on 1 vp count --json | jq -e '.[0] | .name == "licence" and .count == 7' >/dev/null || fail "the count has changed"
+if is_from_0_4; then
+	try after 30 on 1 vp wait "$after"
+	[[ $status = 0 && $(wc -l <published) = 1 ]] || fail "the job that was queued: $seen"
+	ticks_on kept/k || fail "the kept frame has not gone on"
+	touch kept/k.go
+	try kept 30 on 1 vp wait "$kept"
+	[ "$status: $(runs kept/k): $(cat kept/k.exr)" = '0: 1: first 1' ] || fail "the kept frame has run as '$(runs kept/k)', and $seen"
+fi
+
+. manual/recipes.sh
