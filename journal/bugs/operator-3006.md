@@ -10,4 +10,4 @@
 
 **Test.** `logs-prints-no-file-that-another-users-job-only-names`.
 
-**What is left.** `vp attach` is not told the job's user, so root's attachment to another's job makes no such check.
+`vp attach` makes the same check since [guards-9461](guards-9461.md).

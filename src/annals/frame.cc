@@ -214,6 +214,7 @@ std::string line_of(const history::JobFacts& job, const history::Reckoning& reck
             {"in_doubt", reckoning.is_in_doubt},
             {"lost_witnesses", reckoning.lost_witnesses}};
   if (reckoning.ended) json["ended"] = text_of(*reckoning.ended);
+  if (reckoning.status) json["status"] = *reckoning.status;
   if (const auto& earlier = reckoning.forerunner)
     json["after"] = {
         {"job", earlier->job}, {"started", text_of(earlier->started)}, {"ended", text_of(earlier->ended)}};
@@ -228,6 +229,7 @@ std::optional<history::Reckoning> reckoning_in(std::string_view line) {
     history::Reckoning reckoning{json.at("name"), json.at("attempts"), json.at("in_doubt"),
                                  json.at("lost_witnesses")};
     if (json.contains("ended")) reckoning.ended = time_in(json.at("ended"));
+    if (json.contains("status")) reckoning.status = json.at("status").get<int>();
     if (!json.contains("after")) return reckoning;
     const Json& earlier = json.at("after");
     const auto time = [&](const char* name) { return time_in(earlier.at(name)).value_or(WallTime()); };

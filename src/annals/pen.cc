@@ -30,6 +30,10 @@ struct ReadExcerpt {
   history::Shelfmark book;
   history::Excerpt wanted;
 };
+struct ReadReckoning {
+  history::Shelfmark book;
+  history::JobFacts job;
+};
 struct Done {
   bool has_succeeded = false;
   std::string text;  // What was read, or why it failed.
@@ -72,6 +76,13 @@ void Pen::run() {
   channel->on<ReadExcerpt>([&](const ReadExcerpt& order) {
     channel->send(try_to([&] { return read_excerpt(order.book, order.wanted); }));
   });
+  channel->on<ReadReckoning>([&](const ReadReckoning& order) {
+    channel->send(try_to([&] {
+      const auto volumes = Volume::list(order.book, order.job.id.number);
+      const auto own = volumes.find(order.job.began);
+      return encode(own != volumes.end() ? own->second.reckoning() : std::nullopt);
+    }));
+  });
   loop.run();
   ::_exit(0);
 }
@@ -113,6 +124,13 @@ void Pen::write(ViewNumber term, const history::Page& page, std::function<void(O
 
 void Pen::read(const history::Excerpt& wanted, std::function<void(Text)> done) {
   ask(ReadExcerpt{shelfmark(), wanted}, std::move(done));
+}
+
+void Pen::read_reckoning(const history::JobFacts& job,
+                         std::function<void(std::optional<history::Reckoning>)> done) {
+  ask(ReadReckoning{shelfmark(), job}, [done = std::move(done)](const Text& bytes) {
+    done(bytes ? decode<std::optional<history::Reckoning>>(*bytes).value_or(std::nullopt) : std::nullopt);
+  });
 }
 
 OrErrno<void> Pen::start() {

@@ -26,6 +26,9 @@ class Pen final : public history::Book {
   using Text = tl::expected<std::string, std::string>;
   void read(const history::Excerpt& wanted,
             std::function<void(Text)> done);  // One call at a time, as `write`.
+  // The same. Nothing if the book has none, or cannot be read.
+  void read_reckoning(const history::JobFacts& job,
+                      std::function<void(std::optional<history::Reckoning>)> done);
 
  private:
   template <class Order>

@@ -149,6 +149,7 @@ void Writer::write_part(ViewNumber term, const history::Page& page, Volume::Part
 void Writer::write_reckoning(const Volume& volume, ViewNumber term, const history::Page& page,
                              std::size_t attempts) const {
   history::Reckoning reckoning = *page.reckoning;
+  if (reckoning.is_from_backup && volume.reckoning()) return;
   reckoning.attempts = std::max(reckoning.attempts, attempts);
   replace(require_open(volume.open_folder(), volume.folder()), volume.path_of_reckoning(), term,
           Sealer(secret_, volume.subject_of_reckoning()).seal(line_of(page.job, reckoning)));

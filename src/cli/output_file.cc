@@ -45,6 +45,12 @@ bool may_have_written(Uid writer, const struct stat& file) {
   return groups && groups->all.contains(file.st_gid);
 }
 
+// To open a FIFO or a device does something. So a file is found with O_PATH, judged, and only then opened.
+net::Fd open_to_read(const net::Fd& found) {
+  const std::string same = "/proc/self/fd/" + std::to_string(found.get());
+  return net::Fd(::open(same.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
+
 tl::unexpected<std::string> not_the_jobs(const std::string& path) {
   return net::failure("cannot read " + printable(path) + ": it is no file that the job can have written");
 }
@@ -88,8 +94,7 @@ net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
   if (!found || ::fstat(found.get(), &status) != 0)
     return net::system_failure("cannot read " + printable(path_));
   if (!S_ISREG(status.st_mode) || !may_have_written(writer_, status)) return not_the_jobs(path_);
-  const std::string same = "/proc/self/fd/" + std::to_string(found.get());
-  const net::Fd file(::open(same.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const net::Fd file = open_to_read(found);
   const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
   std::string text(std::min(bytes, static_cast<std::size_t>(std::max<off_t>(size, 0))), '\0');
   const ssize_t count =
@@ -101,11 +106,18 @@ net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
 
 // The file is opened anew each time, since NFS shows what other machines wrote only to a later open.
 net::Outcome<> OutputFile::open_anew() {
-  net::Fd named(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
-  if (!named && (errno == ENOENT || was_found())) return {};
-  if (!named) return net::system_failure("cannot read " + printable(path_));
-  if (struct stat status{}; ::fstat(named.get(), &status) == 0 && !may_have_written(writer_, status))
-    return not_the_jobs(path_);
+  const auto missed = [this] {
+    return errno == ENOENT || was_found() ? net::Outcome<>()
+                                          : net::system_failure("cannot read " + printable(path_));
+  };
+  const net::Fd found(::open(path_.c_str(), O_PATH | O_CLOEXEC));
+  struct stat status {};
+  if (!found || ::fstat(found.get(), &status) != 0) return missed();
+  if (!may_have_written(writer_, status)) return not_the_jobs(path_);
+  if (!S_ISREG(status.st_mode))
+    return net::failure("the job's output goes to " + printable(path_) + ", which is no file");
+  net::Fd named = open_to_read(found);
+  if (!named) return missed();
   if (std::ranges::none_of(sources_, [&](const Source& known) { return is_same_file(*known.file, named); }))
     sources_.push_back({std::make_shared<net::Fd>(std::move(named))});
   return {};
@@ -126,13 +138,10 @@ net::Outcome<> OutputFile::copy(Pace pace) {
 net::Outcome<> OutputFile::copy_from(Source& source, Pace pace) {
   const std::string name = printable(path_);
   struct statx status {};
-  if (::statx(source.file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_TYPE | STATX_SIZE,
-              &status) != 0) {
+  if (::statx(source.file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0) {
     if (errno == ESTALE) return {};  // Another machine has removed it.
     return net::system_failure("cannot read " + name);
   }
-  if (!S_ISREG(status.stx_mode))
-    return net::failure("the job's output goes to " + name + ", which is no file");
   const auto size = static_cast<std::int64_t>(status.stx_size);
   if (size < source.offset) source.offset = 0;  // It has been emptied.
 

@@ -58,7 +58,7 @@ class OutputFile {
 // Copies to stdout what a file gains from now on. Neither a file server nor the reader can hold it up.
 class FollowedFile {
  public:
-  explicit FollowedFile(std::string path) : file_(std::move(path)) {}
+  FollowedFile(std::string path, Uid writer) : file_(std::move(path), writer) {}
 
   // Begins a copy, unless one is still under way. A failure may be that of an earlier one.
   net::Outcome<> copy();

@@ -1,4 +1,5 @@
 // vp run, vp shell and vp attach
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <paths.h>
@@ -18,6 +19,7 @@
 #include "cli/command.h"
 #include "cli/detached_input.h"
 #include "cli/foreground.h"
+#include "cli/named_files.h"
 #include "cli/own_tmp.h"
 #include "cli/plain_path.h"
 #include "cli/table.h"
@@ -256,6 +258,10 @@ int run(Options& options, Words words) {
   if (!options.text && !names_own_descriptor(words.front())) options.script = words.front();
   std::error_code error;
   options.is_stdin_the_script = !options.text && fs::equivalent(words.front(), "/proc/self/fd/0", error);
+  if (options.detach)
+    options.request.launch.named_files = files_named_by(
+        options.text ? Words(absl::StrSplit(*options.text, absl::ByAnyChar(" \t\n;"), absl::SkipEmpty()))
+                     : words);
   words.insert(words.begin(), invocation->before.begin(), invocation->before.end());
   options.request.launch.script = std::move(invocation->script);
   options.request.launch.heeds_first_line = invocation->heeds_first_line;

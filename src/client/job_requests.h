@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/named_files.h"
 #include "base/timers.h"
 #include "client/protocol.h"
 #include "jobs/job_record.h"
@@ -38,6 +39,7 @@ struct Launch {
   bool heeds_first_line = false;  // As in Briefing.
   std::string input;              // A detached job's stdin.
   bool lacks_input = false;       // That was a pipe, which the job has not been given.
+  NamedFiles named_files;         // Only if the job is detached.
 };
 
 // Random, and the same on all of one client's connections.
@@ -48,6 +50,7 @@ struct Attached {  // The job's streams lead to this connection.
   Duration grace;
   std::string output;       // Unless this is empty, its stdout and stderr lead to this file instead.
   std::string output_host;  // As in JobRecord.
+  Uid user{};
 };
 struct StreamFrame {  // Between ClientStreams and Streams. From the client it is a notice.
   static constexpr std::string_view name = "streams";

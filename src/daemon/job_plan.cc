@@ -38,13 +38,20 @@ constexpr auto fields<ResourceLimit> = std::tuple{
     Field{3, &ResourceLimit::hard},
 };
 template <>
+constexpr auto fields<NamedFiles> = std::tuple{
+    Field{1, &NamedFiles::program},
+    Field{2, &NamedFiles::paths},
+    Field{3, &NamedFiles::owners},
+};
+template <>
 constexpr auto fields<Launch> = std::tuple{
-    Field{1, &Launch::arguments}, Field{2, &Launch::environment},
-    Field{3, &Launch::directory}, Field{4, &Launch::umask},
-    Field{5, &Launch::limits},    Field{6, &Launch::niceness},
-    Field{7, &Launch::host},      Field{8, &Launch::own_paths},
-    Field{9, &Launch::script},    Field{10, &Launch::heeds_first_line},
-    Field{11, &Launch::input},    Field{12, &Launch::lacks_input},
+    Field{1, &Launch::arguments},     Field{2, &Launch::environment},
+    Field{3, &Launch::directory},     Field{4, &Launch::umask},
+    Field{5, &Launch::limits},        Field{6, &Launch::niceness},
+    Field{7, &Launch::host},          Field{8, &Launch::own_paths},
+    Field{9, &Launch::script},        Field{10, &Launch::heeds_first_line},
+    Field{11, &Launch::input},        Field{12, &Launch::lacks_input},
+    Field{220, &Launch::named_files},
 };
 template <>
 constexpr auto fields<StartJob> = std::tuple{
@@ -98,6 +105,7 @@ constexpr auto fields<JobPlan> = std::tuple{
     Field{200, &JobPlan::model_log_since_ns},
     NotStored{201, &JobPlan::model_log},
     NotStored{210, &JobPlan::begun_by},
+    Field{220, &JobPlan::is_resumed_by_other},
 };
 
 }  // namespace vproc::stored
@@ -189,7 +197,11 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   }
   if (ended.is_being_resumed()) forget_script(*plan);  // Its user may have mended the file.
   plan->was_resumed |= ended.is_being_resumed();
-  if (ended.is_being_resumed()) std::ranges::copy(ended.redos, std::back_inserter(plan->redos));
+  if (ended.is_being_resumed()) {
+    plan->is_resumed_by_other = plan->begun_by != ended.uid;
+    plan->ticket_stamp = ended.resumers_stamp;
+    for (const Redo& redo : ended.redos) plan->redos.emplace_back(redo).asked_in = ended.asked_in;
+  }
   if (plan->redos.size() > most_redos)
     return tl::unexpected("its --redo would have named over " + std::to_string(most_redos) +
                           " ranges in all: submit a new job");

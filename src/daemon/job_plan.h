@@ -29,7 +29,8 @@ struct JobPlan {
   std::optional<std::uint32_t> ticket_stamp;  // As in Job.
   std::int64_t model_log_since_ns = 0;        // These two are as in Job.
   ModelLogState model_log = ModelLogState::none;
-  std::optional<Uid> begun_by;  // As in JobRecord.
+  std::optional<Uid> begun_by;       // As in JobRecord.
+  bool is_resumed_by_other = false;  // As in Briefing. The last `vp resume` counts.
 
   // It has been resumed, and no attempt has read the file since.
   bool lacks_script() const { return heeds_first_line && script_copy.empty() && !request.launch.script; }

@@ -13,6 +13,7 @@
 #include "daemon/ticket_jobs.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
+#include "link/restores.h"
 #include "room/shares.h"
 #include "shell/run/submitted_script.h"
 
@@ -175,6 +176,17 @@ Gate::Entrant entrant_after(const JobRecord& last, const JobPlan& next) {
           &last};
 }
 
+// Since the backup it may have finished or been killed, and later work may be in its files.
+std::optional<Gate::Bar> bar_after_restore(const Roster& roster, const Gate::Entrant& entrant) {
+  if (entrant.record == nullptr || !entrant.record->is_from_backup(restored_in(roster.view())))
+    return std::nullopt;
+  return Gate::Bar{
+      entrant.record->background
+          ? "etcd has been restored since it was asked for. If it is still wanted, use 'vp resume'"
+          : "etcd has been restored since it was asked for",
+      true};
+}
+
 // A node that is kept from work by its mounts may lack the farm's `scratch`.
 Incarnation choose_keeper_of_scratch(Node& node) {
   const Roster& roster = node.roster();
@@ -229,6 +241,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::report_result);
   sessions.limit_each_user<ReportResult>(most_waits_per_user);
   gate_.add(std::bind_front(&JobService::bar_for_want_of_node, this));
+  gate_.add(std::bind_front(bar_after_restore, std::cref(node_.roster())));
+  gate_.add(std::bind_front(&PresentRights::bar_to_queued, &rights_));
   serve(sessions, &JobService::find_latest);
   sessions.limit_each_user<FindLatestAttempt>(most_waits_per_user);
   serve(sessions, &JobService::confirm_control);
@@ -369,15 +383,15 @@ void JobService::start_first_attempt(Session& session, StartJob request, const C
 
 // A client that did not wait for this could harm only its own job.
 void JobService::may_overlap(Session& session, MayOverlap request, const ClientCall<MayOverlap>& call) {
-  ledger_.get(
-      request.job, ledger_patience, [this, call, caller = session.caller()](const Result<JobRecord>& job) {
-        if (!job) return fail_to_find(call, job.error());
-        if (!caller.may_control(job->uid)) return call.fail(Error::not_permitted);
-        if (!job->may_overlap || job->background || job->ended || !job->is_lost_with_retries())
-          return call.fail(Error::refused);
-        if (job->is_stopped()) return call.reply(false);
-        reruns_.sweep_for_overlap(*job, [call](bool is_swept) { call.reply(is_swept); });
-      });
+  ledger_.get(request.job, ledger_patience,
+              [this, call, caller = session.caller()](const Result<JobRecord>& job) {
+                if (!job) return fail_to_find(call, job.error());
+                if (!caller.may_control(job->uid)) return call.fail(Error::not_permitted);
+                if (!job->may_overlap || job->background || job->ended || !job->is_lost_with_retries())
+                  return call.fail(Error::refused);
+                if (job->is_stopped()) return call.reply(false);
+                reruns_.sweep_for_overlap(*job, [call](bool is_swept) { call.reply(is_swept); });
+              });
 }
 
 // Only the job's last client may ask, and it never asks twice, so the job gets one successor.
@@ -586,6 +600,11 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
         (plan.input_copy.empty() ? shell::name_of_copy("input", briefing.input) : plan.input_copy);
   }
   briefing.takes_namesake = plan.was_resumed;
+  if (plan.was_resumed) {
+    NamedFiles& files = briefing.resumed_files.ensure() = request.launch.named_files;
+    if (!plan.script_copy.empty()) std::erase(files.paths, files.program);
+    briefing.is_resumed_by_other = plan.is_resumed_by_other;
+  }
   briefing.plain_path = request.plain_path;
   if (streams_.are_machines_apart()) briefing.logs = std::move(request.logs);
   if (request.detached) request.layout.kinds[STDIN_FILENO] = ClientLayout::Kind::null;
@@ -728,16 +747,23 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
 }
 
 void JobService::resume_ended(Session& session, RunJobAgain request, const ClientCall<RunJobAgain>& call) {
-  if (const auto objection = objection_to_starting(session, session.caller().uid))
-    return call.fail(objection->error, objection->message);
   const Caller& caller = session.caller();
-  reruns_.resume(request.job,
-                 {caller.uid, {caller.gid, caller.groups}, session.is_operator(), std::move(request.redos)},
-                 [call](const tl::expected<JobId, Reruns::Refusal>& next) {
-                   if (next) return call.reply(*next);
-                   if (next.error().reason.empty()) return fail_to_find(call, next.error().error);
-                   call.fail(next.error().error, next.error().reason);
-                 });
+  Reruns::Resumer resumer{caller.uid,
+                          {caller.gid, caller.groups},
+                          session.is_operator(),
+                          std::move(request.redos),
+                          stamp_for_job_of(session, node_.kernel(), node_.roster())};
+  if (const auto objection = objection_to_starting(session, caller.uid)) {
+    const bool is_of_own_jobs =
+        !ledger_.is_store_full() && !objection_of_revocation(session, node_.kernel(), node_.roster());
+    if (!session.is_operator() || !is_of_own_jobs) return call.fail(objection->error, objection->message);
+    resumer.ban = {objection->error, objection->message};
+  }
+  reruns_.resume(request.job, resumer, [call](const tl::expected<JobId, Reruns::Refusal>& next) {
+    if (next) return call.reply(*next);
+    if (next.error().reason.empty()) return fail_to_find(call, next.error().error);
+    call.fail(next.error().error, next.error().reason);
+  });
 }
 
 void JobService::steer(Session& session, SteerJob request, const ClientCall<SteerJob>& call) {

@@ -7,6 +7,7 @@ namespace vproc {
 namespace {
 
 constexpr Duration lookups_life = 2s;  // Longer than Reruns takes to ask again.
+constexpr const char* no_account = "its user no longer has an account";
 constexpr Duration note_period = 10ms;
 // After a node's start. A job whose user has no account can only wait, but one can run without a group.
 constexpr Duration patience_with_accounts = 1h, patience_with_groups = 5min;
@@ -97,6 +98,19 @@ bool PresentRights::has_looked_up(Uid user) {
   return false;
 }
 
+std::optional<Gate::Bar> PresentRights::bar_to_queued(const Gate::Entrant& entrant) {
+  if (entrant.kind != Gate::Entrant::Kind::queued) return std::nullopt;
+  const Gate::Bar wait{"its user's account to be found"};
+  if (!are_known(*entrant.record)) return wait;
+  Caller user{entrant.uid, entrant.groups.gid, entrant.groups.groups};
+  const Standing standing = bring_up_to_date(user, *entrant.record);
+  if (!standing.ban) return std::nullopt;
+  // Its first process still has the groups that only its login had.
+  std::ranges::copy(entrant.record->unlisted_groups.or_blank(), std::back_inserter(user.groups));
+  if (*standing.ban != no_account && !rules_->ban_on({user.uid, user.gid, user.groups})) return std::nullopt;
+  return standing.is_in_doubt ? wait : Gate::Bar{*standing.ban, true};
+}
+
 PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobRecord& ended) const {
   const net::Identity earlier{user.uid, user.gid, user.groups};
   if (needs_lookup(ended)) {
@@ -106,8 +120,7 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
       if (lacks_listed_group && may_be_late(ended, patience_with_groups)) return {.is_in_doubt = true};
       keep_only(*known, user);
     } else if (ended.account_seen_on == roster_.machine()) {
-      return {.ban = "its user no longer has an account",
-              .is_in_doubt = may_be_late(ended, patience_with_accounts)};
+      return {.ban = no_account, .is_in_doubt = may_be_late(ended, patience_with_accounts)};
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {
     user.groups = ended.resumers_groups->groups;

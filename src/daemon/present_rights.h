@@ -8,6 +8,7 @@
 
 #include "daemon/admission.h"
 #include "daemon/session.h"
+#include "jobs/gate.h"
 #include "jobs/ledger.h"
 #include "os/accounts.h"
 
@@ -33,6 +34,8 @@ class PresentRights {
   bool are_known(const JobRecord& ended);
   // In the same turn. `user` is from the job's plan.
   Standing bring_up_to_date(Caller& user, const JobRecord& ended) const;
+  // A job that has waited for others may have waited for days.
+  std::optional<Gate::Bar> bar_to_queued(const Gate::Entrant& entrant);
 
  private:
   struct Lookup {

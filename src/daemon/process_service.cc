@@ -113,11 +113,12 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
 
 void requeue(Kernel& kernel, const Session& session, const Requeue& request,
              const ClientCall<Requeue>& call) {
-  const Uid caller = session.is_operator() ? root_uid : session.caller().uid;
-  kernel.requeue(caller, request.pid, [call](const MoveResult& result) {
+  const auto taken = [call](const MoveResult& result) {
     if (!result) return call.fail(result.error().error, result.error().reason);
     call.reply();
-  });
+  };
+  if (!session.is_operator()) return kernel.requeue(session.caller().uid, request.pid, taken);
+  kernel.requeue(root_uid, request.pid, taken, {}, session.caller().uid);
 }
 
 void order_need(Kernel& kernel, const Session& session, const OrderNeed& request,

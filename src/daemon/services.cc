@@ -43,7 +43,9 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                .log = [](std::string_view line) { spdlog::error("{}", line); },
                .retention = config.keep_jobs,
                .silent_window = config.client_timeout,
-               .has_client = net::is_flag_raised}),
+               .has_client = net::is_flag_raised,
+               .recall = config.history.empty() ? decltype(LedgerOptions::recall)()
+                                                : std::bind_front(&RestoredEnds::recall, &restored_ends_)}),
       scratch_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), ledger_, files_,
                config.farm_tmp && config.farm_tmp->is_remounted ? "/var/tmp" : config.places.scratch, seed),
       need_folders_(node_.kernel(), node_.room(), files_, config.places.disk(), std::random_device()()),
@@ -81,6 +83,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
               .survivors = &survivors_}),
       pen_(loop, std::bind_front(&Node::submit, &node_), config.history, config.history_key,
            [](std::string_view trouble) { spdlog::error("the history is not being written: {}", trouble); }),
+      restored_ends_(loop, node_, config.history, config.history_key),
       clients_(node_, store_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places, config.farm_tmp != nullptr}),
       history_reader_(loop, node_, clients_.sessions(), config.history),

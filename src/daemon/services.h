@@ -13,6 +13,7 @@
 #include "daemon/history_reader.h"
 #include "daemon/membership_thread.h"
 #include "daemon/own_folders.h"
+#include "daemon/restored_ends.h"
 #include "daemon/user_limits.h"
 #include "files/real_files.h"
 #include "files/used_mounts.h"
@@ -98,6 +99,7 @@ class Services {
   frames::Survivors survivors_{node_.timers(), node_.kernel()};
   ShellHost shell_;
   annals::Pen pen_;
+  RestoredEnds restored_ends_;
   ClientServices clients_;
   HistoryReader history_reader_;
   FarmService farm_;

@@ -29,10 +29,14 @@ void add_redo(std::vector<Redo>& redos, std::string_view name, std::uint64_t fra
 std::string as_redone(std::string digest, const Job& job, std::string_view name) {
   if (job.redos.empty() || name.empty()) return digest;
   const Redo own = redo_of(name);
-  const auto times = std::ranges::count_if(job.redos, [&](const Redo& redo) {
-    return redo.first <= own.first && own.first <= redo.last && redo.name == own.name;
-  });
-  return times == 0 ? digest : digest_of(fmt::format("{} {}", digest, times));
+  std::size_t times = 0;
+  std::string views;  // The redos of earlier releases have none.
+  for (const Redo& redo : job.redos) {
+    if (own.first < redo.first || redo.last < own.first || redo.name != own.name) continue;
+    ++times;
+    if (redo.asked_in != 0) views += fmt::format(" {}", redo.asked_in);
+  }
+  return times == 0 ? digest : digest_of(fmt::format("{} {}{}", digest, times, views));
 }
 
 }  // namespace vproc::frames

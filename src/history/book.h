@@ -39,15 +39,19 @@ struct Reckoning {
   bool lost_witnesses = false;
   std::optional<Forerunner> forerunner;
   std::optional<WallTime> ended;  // Release 0.3.0 did not write it.
+  std::optional<int> status;      // JobRecord::exit_code, if that is final. Release 0.4.0 did not write it.
+  bool is_from_backup = false;    // Its job is. It then replaces none that the book has.
 
   static Reckoning of(const JobRecord& job) {
     const Progress& progress = job.progress.or_blank();
-    return {job.name,
-            progress.counts().begun,
-            progress.is_in_doubt || job.has_lost_processes() != false,
-            job.has_notice(witnesses_lost) && !progress.was_stopped_in_order(),
-            std::nullopt,
-            job.ended};
+    return {
+        job.name,
+        progress.counts().begun,
+        progress.is_in_doubt || job.has_lost_processes() != false,
+        job.has_notice(witnesses_lost) && !progress.was_stopped_in_order(),
+        std::nullopt,
+        job.ended,
+        job.ended && job.state() != JobState::awaits_client ? std::optional(job.exit_code()) : std::nullopt};
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/restores.h"
+
 namespace vproc::history {
 namespace {
 
@@ -12,9 +14,15 @@ constexpr Duration presumption_delay = 2s;
 constexpr Duration closing_delay = 500ms, closing_patience = 3s;
 constexpr Duration memory_span = 30s;  // Of what the scribe has written for a closed job. Others may yet ask.
 constexpr Duration ledger_patience = 10s;
+constexpr std::size_t usual_texts = 1024;
 
 Forerunner as_forerunner(const JobRecord& job) {
   return {job.id.number, job.started, job.ended.value_or(job.started)};
+}
+
+std::size_t size_of_texts(const Attempt& attempt) {
+  return attempt.command.size() + attempt.need.name.size() + attempt.need.log.size() +
+         attempt.need.output.size();
 }
 
 }  // namespace
@@ -152,14 +160,22 @@ void Dossiers::enrol(Dossier& dossier, Attempt entry) {
   const Attempt::Key key = entry.key();
   if (dossier.running.contains(key) || dossier.ended.contains(key) || dossier.written.contains(key)) return;
   const Pid origin = entry.need.origin;
-  if (dossier.roll.size() < most_held)
-    dossier.roll.try_emplace(origin, std::move(entry), Incarnation(), timers_.now());
+  const MemoryAccount::Ptr& account = accounts_[dossier.job.uid].enrolled;
+  if (dossier.roll.size() >= most_held || account->used() >= most_bytes_enrolled) return;
+  if (account->used() >= most_bytes_enrolled / 4 && size_of_texts(entry) > usual_texts) {
+    std::string().swap(entry.need.log);
+    std::string().swap(entry.need.output);
+  }
+  Charge charge(account, sizeof(Dossier::Running) + size_of_texts(entry));
+  dossier.roll.try_emplace(origin, std::move(entry), Incarnation(), timers_.now(), std::move(charge));
 }
 
 void Dossiers::hold(Dossier& dossier, Attempt attempt, Duration delay) {
-  if (held_ >= most_held) return;
+  const MemoryAccount::Ptr& account = accounts_[dossier.job.uid].held;
+  if (held_ >= most_held || account->used() >= most_text_held) return;
   const Attempt::Key key = attempt.key();
-  dossier.ended[key] = {std::move(attempt), timers_.now() + delay};
+  Charge charge(account, size_of_texts(attempt));
+  dossier.ended[key] = {std::move(attempt), timers_.now() + delay, std::move(charge)};
   ++held_;
 }
 
@@ -264,6 +280,7 @@ void Dossiers::reckon(JobId job) {
       return dossier->closing->set(closing_delay);
     if (record && !std::exchange(dossier->is_reckoned, true)) {
       Reckoning reckoning = Reckoning::of(*record);
+      reckoning.is_from_backup = record->recalled_code || record->is_from_backup(restored_in(roster_.view()));
       if (record->lacks_last_reports()) {  // Each new coordinator reckons it again, so it joins no chain.
         reckoning.lost_witnesses = !record->progress->was_stopped_in_order();
       } else {

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/memory_account.h"
 #include "history/latest.h"
 #include "history/protocol.h"
 #include "jobs/ledger.h"
@@ -17,12 +18,14 @@ struct Dossier {
     Attempt attempt;
     Incarnation host;  // None between two nodes.
     Instant heard;     // When it had lasted as long as it says.
+    Charge charge;     // Only on the roll.
 
     Attempt as_of(Instant now) const;
   };
   struct Ended {
     Attempt attempt;
     Instant due;  // It is not written before this.
+    Charge charge;
   };
 
   bool has_written(const Items::Item& item) const;
@@ -46,6 +49,10 @@ class Dossiers {
  public:
   // Of ended attempts, while the book cannot be written. The job's reckoning then shows how many are missing.
   static constexpr std::size_t most_held = 500'000;
+  static constexpr std::size_t most_text_held = 128
+                                                << 20;  // Of one user's names, commands and paths in those.
+  // Of one user's rolls. Beyond a quarter of it, needs are enrolled without paths that are unusually long.
+  static constexpr std::size_t most_bytes_enrolled = 512 << 20;
 
   Dossiers(Roster& roster, Timers& timers, Post& post, Ledger& ledger, progress::Collector& collector);
 
@@ -85,6 +92,10 @@ class Dossiers {
   std::map<JobId, Dossier> jobs_;
   std::set<Incarnation> coordinators_;
   std::size_t held_ = 0;
+  struct Accounts {
+    MemoryAccount::Ptr held{new MemoryAccount}, enrolled{new MemoryAccount};
+  };
+  std::map<Uid, Accounts> accounts_;
   std::optional<Forerunner> forerunner_;  // Of the next job to end.
   bool had_seat_ = false;
   Timer review_timer_;

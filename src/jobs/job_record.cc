@@ -42,6 +42,7 @@ bool JobRecord::has_notice(std::string_view text) const {
 }
 
 bool JobRecord::is_lost() const {
+  if (recalled_code) return false;
   return status == Status::node_failure() ||
          (ended && !was_told_to_end && !allows_loss && notices.tell_of_lost_work());
 }
@@ -120,12 +121,13 @@ void JobRecord::merge(const JobRecord& other) {
   // Two may ask for a successor at once. The copy that has one says whose request it was made from.
   const auto request = [](const JobRecord& of) {
     return std::tuple(of.successor.has_value(), of.resumes, of.redos, static_cast<bool>(of.resumers_groups),
-                      of.resumers_groups.or_blank(), of.resumer);
+                      of.resumers_groups.or_blank(), of.resumer, of.resumers_stamp);
   };
   if (request(other) > request(*this)) {
     redos = other.redos;
     resumers_groups = other.resumers_groups;
     resumer = other.resumer;
+    resumers_stamp = other.resumers_stamp;
   }
   readiness = std::max(readiness, other.readiness);
   model_log = std::max(model_log, other.model_log);
@@ -157,6 +159,9 @@ void JobRecord::merge(const JobRecord& other) {
   client_had_all_output = std::max(client_had_all_output, other.client_had_all_output);
   if (client_had_all_output == true) notices.remove(output_in_doubt);
   if (!status) status = other.status;
+  asked_in = std::max(asked_in, other.asked_in);
+  recalled_code = std::max(recalled_code, other.recalled_code);
+  if (recalled_code) status = Status::exited(*recalled_code);
   allows_loss |= other.allows_loss;
   may_have_had_orphans |= other.may_have_had_orphans;
   if (may_have_had_orphans && has_notice(witnesses_lost) && status == Status::exited(0))

@@ -169,6 +169,10 @@ struct JobRecord {
   room::Revised<std::string> barred_by;  // What it waits for at the gate, or its next attempt does.
   ResultCheck result_check = ResultCheck::none;
   bool is_client_given_up = false;  // Since it ended. So its status may have been told as final.
+  ViewNumber asked_in =
+      0;  // The view in which it was opened, or in which `vp resume` last asked for a successor.
+  std::optional<std::uint32_t> resumers_stamp;  // The Job::ticket_stamp of that successor.
+  std::optional<int> recalled_code;             // After a restore: the exit code that the history has for it.
 
   static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
@@ -194,8 +198,10 @@ struct JobRecord {
   bool is_due_to_rerun() const { return is_owed_rerun() && !is_stopped(); }
   // False while only news of the job has arrived, ahead of the record of its start.
   bool is_opened() const { return client.sequence != 0; }
+  // `restored_in` is as in link/restores.h. Anything may have become of such a job since the backup was made.
+  bool is_from_backup(ViewNumber restored_in) const { return is_opened() && asked_in < restored_in; }
   // What `vp run` and `vp wait` exit with, once there is a status.
-  int exit_code() const { return notices.exit_code(status->shell_code()); }
+  int exit_code() const { return recalled_code.value_or(notices.exit_code(status->shell_code())); }
   // Output that has reached the client's node is lost only with the connection. So if the job has had just
   // one, that node is about to say whether the doubt stands.
   bool awaits_word_of_output() const;
@@ -206,7 +212,7 @@ struct JobRecord {
   void note_successor(JobId next);
   void call_off_rerun();
   void give_up_client();  // Of a job that `awaits_client`.
-  void drop_secrets();  // The plan, the folder of receipts and the programs.
+  void drop_secrets();    // The plan, the folder of receipts and the programs.
 
   bool has_notice(std::string_view text) const;
   // Whether node failure has killed any of its processes. Empty if nobody can tell.

@@ -70,9 +70,8 @@ struct Ledger::Parts {
   NoticeBoard notice_board{context, submitter};
   QuerySender query_sender{context};
   RecordTable record_table{context, [this](const JobRecord& job) {
-                             archive->note_expiry(job.id);
+                             archive->note_expiry(job);
                              term->record_server.respond(job.id);
-                             expired(job);
                            }};
   Reservations reservations{context, std::bind_front(&Parts::await_load, this)};
   OrphanWatch orphan_watch{context, submitter, record_table};
@@ -202,7 +201,8 @@ void Ledger::Parts::begin_term() {
           context, record_table,
           Archive::Listeners{.stored = std::bind_front(&Parts::on_stored, this),
                              .loaded = [this] { orphan_watch.on_loaded([this] { on_loaded(); }); },
-                             .fullness = std::bind_front(&Allowances::note_fullness, &allowances)});
+                             .fullness = std::bind_front(&Allowances::note_fullness, &allowances),
+                             .deleted = [this](const JobRecord& job) { expired(job); }});
     }
     archive->on_view_change();
   } else {
@@ -280,6 +280,7 @@ JobRecord Ledger::open(JobRecord job, std::optional<Attacher> client, std::funct
   job.command.resize(std::min(job.command.size(), JobRecord::max_command));
   if (job.started == WallTime()) job.started = parts_->context.options.wall_clock();
   job.background = !client;
+  job.asked_in = parts_->context.view();
   return attach(std::move(job), client, std::move(done));
 }
 

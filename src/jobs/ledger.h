@@ -49,6 +49,13 @@ struct LedgerOptions {
   Duration stopped_window = 24h;  // or this long if it had said that it was stopping.
   // Whether a client still exists on this machine, stopped or not. If unset, none does.
   std::function<bool(std::uint64_t session)> has_client;
+  // How a job has ended by the history, if that has it. It is asked only after a restore, and answers later.
+  struct End {
+    int exit_code = 0;
+    WallTime time{};
+  };
+  using Recalled = std::function<void(std::optional<End>)>;
+  std::function<void(const JobRecord&, Recalled)> recall;
   // Records are loaded and listed this many at a time. Each step on the way makes a copy, and the heap stays
   // as large as the copies once made it.
   std::size_t page_size = 100;

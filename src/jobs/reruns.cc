@@ -62,6 +62,7 @@ void Reruns::resume(JobId job, const Resumer& caller, Resumed done) {
     if (!record) return done(tl::unexpected(Refusal{record.error()}));
     if (!caller.is_operator && !may_control(caller.uid, record->uid))
       return done(tl::unexpected(Refusal{Error::not_permitted}));
+    if (caller.ban && caller.uid == record->uid) return done(tl::unexpected(*caller.ban));
     const bool was_asked = record->resumes % 2 == 1;
     if (record->successor && !was_asked && record->background)
       return resume(*record->successor, caller, done);
@@ -72,6 +73,8 @@ void Reruns::resume(JobId job, const Resumer& caller, Resumed done) {
     record->redos = caller.redos;
     record->resumers_groups = caller.uid == record->uid ? std::optional(caller.groups) : std::nullopt;
     record->resumer = caller.uid;
+    record->resumers_stamp = caller.ticket_stamp;
+    record->asked_in = roster_.view().number;
     if (record->is_stopped()) ++record->stops;  // It was stopped, and then killed.
     ledger_.amend(*record, [=, this, id = record->id, resumes = record->resumes] {
       await_successor(id, resumes, caller.redos, done);

@@ -54,6 +54,9 @@ class Reruns {
     UsersGroups groups;
     bool is_operator = false;
     std::vector<Redo> redos;
+    std::optional<std::uint32_t> ticket_stamp;  // As in Job.
+    // Why it may start no job of its own, if it may not. An operator can still resume another user's.
+    std::optional<Refusal> ban;
   };
   void resume(JobId job, const Resumer& caller, Resumed done);
 

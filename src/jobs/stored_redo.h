@@ -7,7 +7,7 @@
 namespace vproc::stored {
 
 template <>
-inline constexpr auto fields<Redo> =
-    std::tuple{Field{1, &Redo::name}, Field{2, &Redo::first}, Field{3, &Redo::last}};
+inline constexpr auto fields<Redo> = std::tuple{Field{1, &Redo::name}, Field{2, &Redo::first},
+                                                Field{3, &Redo::last}, Field{4, &Redo::asked_in}};
 
 }  // namespace vproc::stored

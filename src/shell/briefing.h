@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/named_files.h"
 #include "streams/file_system.h"
 #include "streams/launcher.h"
 
@@ -14,6 +15,8 @@ struct Briefing {
   std::optional<WorkingFolder> folder;  // The shell's directory.
   bool knows_folder = false;            // The folder's path has no links in it on this machine either.
   bool takes_namesake = false;          // Another folder at its path is taken in its place.
+  Box<NamedFiles> resumed_files;        // Only of a job that has been resumed,
+  bool is_resumed_by_other = false;     // and by another user than its own.
   std::optional<std::string> script;    // The text of the file that its command line names.
   std::string script_copy;        // The path at which that text is to be left, or without one to be found.
   bool heeds_first_line = false;  // Its command line is `-- FILE ARG...`, and that file may not be for vsh.

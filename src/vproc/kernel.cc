@@ -105,9 +105,10 @@ void Kernel::migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
                        std::move(done));
 }
 
-void Kernel::requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done, Box<NeedOrder> order) {
+void Kernel::requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done, Box<NeedOrder> order,
+                     std::optional<Uid> operator_id) {
   core_->courier.send(
-      pid, request::Requeue{caller, std::move(order)},
+      pid, request::Requeue{caller, std::move(order), operator_id},
       [done = std::move(done)](const request::Answer& answer, NodeId) { done(answer.with_reason()); });
 }
 

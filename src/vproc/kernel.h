@@ -226,7 +226,8 @@ class Kernel {
     migrate(pid, {to}, MovePurpose::asked, /*force=*/false, std::move(done), /*is_to_thing=*/true);
   }
   // See RoomKeeper.
-  void requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done, Box<NeedOrder> order = {});
+  void requeue(Uid caller, Pid pid, std::function<void(MoveResult)> done, Box<NeedOrder> order = {},
+               std::optional<Uid> operator_id = {});
   // Gives `no_such_process` if the parent has ended, and otherwise its node.
   void bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done);
   // After `patience` it gives `unavailable`, or with `partial` a list with named gaps. The result makes it

@@ -48,6 +48,7 @@ enum class ModelLogState : std::uint8_t { none, begun, given_up };
 struct Redo {
   std::string name;  // A need's, or what comes before the number in it.
   std::int64_t first = 0, last = 0;
+  ViewNumber asked_in = 0;  // Once it is in a plan. Unlike a count of redos, no restore takes it back.
   auto operator<=>(const Redo&) const = default;
 };
 inline constexpr std::size_t most_redos = 2000;  // Over all a job's attempts.

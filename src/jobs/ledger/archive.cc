@@ -44,9 +44,10 @@ void Archive::note_change(JobId job) {
   write_timer_.set_within(deference());
 }
 
-void Archive::note_expiry(JobId job) {
-  if (context_.is_first()) return note_change(job);
-  expired_.insert(job);
+void Archive::note_expiry(const JobRecord& job) {
+  undeleted_[job.id] = {.id = job.id, .uid = job.uid, .successor = job.successor, .receipts = job.receipts};
+  if (context_.is_first()) return note_change(job.id);
+  expired_.insert(job.id);
 }
 
 void Archive::on_view_change() {
@@ -58,6 +59,7 @@ void Archive::on_view_change() {
 }
 
 RecordTable::Gain Archive::note_stored(const JobRecord& record) {
+  undeleted_.erase(record.id);
   const RecordTable::Gain gain = record_table_.merge_stored(record);
   if (!record_table_.unstored().contains(record.id)) changed_.erase(record.id);
   if (gain != RecordTable::Gain::nothing) listeners_.stored(record.id, gain);
@@ -69,8 +71,9 @@ void Archive::on(const Stored& stored) {
   follow(stored);
   for (const JobId job : stored.deleted) {
     expired_.erase(job);
-    if (record_table_.entries().contains(job) && !record_table_.current().contains(job))
-      record_table_.drop(job);
+    if (!record_table_.entries().contains(job) || record_table_.current().contains(job)) continue;
+    listeners_.deleted(record_table_.find(job)->stored);
+    record_table_.drop(job);
   }
   if (changed_.empty()) {
     write_timer_.cancel();
@@ -85,6 +88,10 @@ void Archive::on(const Stored& stored) {
 
 void Archive::follow(const Stored& stored) {
   for (const JobRecord& record : stored.records) note_stored(record);
+  for (const JobId job : stored.deleted) {
+    const auto expired = undeleted_.extract(job);
+    if (expired && !record_table_.entries().contains(job)) listeners_.deleted(expired.mapped());
+  }
   if (!stored.stamp) return;
   listeners_.fullness(false);
   later_[stored.replaced] = stored.stamp;
@@ -126,6 +133,7 @@ void Archive::on_stamp(const Stamp& found, const Stamp& ours_before, ViewNumber 
 void Archive::begin_loading() {
   if (loaded_in_) RARE("the ledger had to load its records again");
   activity_ = Activity::calling;
+  undeleted_.clear();  // Those that the store still has will expire anew.
   if (context_.is_first()) {
     for (const auto& [job, entry] : record_table_.entries()) unseen_.insert(unseen_.end(), job);
   }

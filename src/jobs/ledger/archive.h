@@ -20,13 +20,15 @@ class Archive {
     std::function<void(JobId, RecordTable::Gain)> stored;
     std::function<void()> loaded;  // Once in each term.
     std::function<void(bool is_full)> fullness;
+    // Coordinators count a record's age apart, and it is listed until the store has lost it.
+    std::function<void(const JobRecord&)> deleted;
   };
   Archive(Context& context, RecordTable& record_table, Listeners listeners);
 
   // Whether the table has all that was stored before this term.
   bool is_loaded() const { return loaded_in_ == context_.term(); }
   void note_change(JobId job);
-  void note_expiry(JobId job);
+  void note_expiry(const JobRecord& job);
   void on_view_change();
   void on(const Stored& stored);
   void on_loaded(Incarnation coordinator) { loaded_peers_.insert(coordinator); }
@@ -67,6 +69,7 @@ class Archive {
 
   std::set<JobId> changed_;
   std::set<JobId> expired_;                  // Here, while it is for another coordinator to delete them.
+  std::map<JobId, JobRecord> undeleted_;     // What `deleted` needs of each that has expired here.
   std::set<JobId> unseen_;                   // Known before this load began, and not yet found in it whole.
   std::map<JobId, std::string> unreadable_;  // The write that replaces such a record sets its bytes aside.
   Timer write_timer_, pause_timer_;

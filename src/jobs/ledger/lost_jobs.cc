@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "jobs/ledger/job_end.h"
+#include "link/restores.h"
 
 namespace vproc::ledger {
 namespace {
@@ -92,7 +93,26 @@ void LostJobs::conclude(JobId job, Finding finding) {
   if (!record->status) RARE("a job was put down to node failure");
   JobRecord verdict{.id = job, .status = record->status.value_or(Status::node_failure())};
   if (finding == Finding::empty) verdict.ended = context_.options.wall_clock();
+  const bool may_have_ended = record->is_from_backup(restored_in(context_.roster.view()));
+  if (verdict.ended && may_have_ended && context_.options.recall) return recall(*record, std::move(verdict));
   submitter_.submit(std::move(verdict));
+}
+
+void LostJobs::recall(const JobRecord& record, JobRecord verdict) {
+  const auto recalled = [this, verdict = std::move(verdict)](std::optional<LedgerOptions::End> end) {
+    JobRecord news = verdict;
+    if (end) {
+      news.recalled_code = end->exit_code;
+      news.ended = end->time;
+    }
+    news.notices.add({.text = end ? "etcd was restored from a backup in which the job was unfinished: its "
+                                    "status is the history's"
+                                  : "etcd was restored from a backup in which the job was unfinished: it may "
+                                    "have gone on since",
+                      .forbids_success = !end});
+    submitter_.submit(std::move(news));
+  };
+  context_.options.recall(record, lifetime_.guard(recalled));
 }
 
 }  // namespace vproc::ledger

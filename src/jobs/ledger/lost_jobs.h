@@ -35,6 +35,7 @@ class LostJobs {
   void note(JobId job, Finding finding);
   void open_inquest();
   void conclude(JobId job, Finding finding);
+  void recall(const JobRecord& record, JobRecord verdict);
 
   Context& context_;
   const RecordTable& record_table_;

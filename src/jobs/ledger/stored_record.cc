@@ -126,6 +126,9 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{213, &JobRecord::barred_by},
     Field{214, &JobRecord::result_check},
     Field{215, &JobRecord::is_client_given_up},
+    Field{220, &JobRecord::asked_in},
+    Field{221, &JobRecord::resumers_stamp},
+    Field{222, &JobRecord::recalled_code},
 };
 
 }  // namespace vproc::stored

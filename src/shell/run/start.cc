@@ -84,6 +84,39 @@ void refuse_strangers_folder(Process& process, const std::string& path) {
   }
 }
 
+// Where only a team may write, the job's user trusts that team, but has not agreed that one of it may choose
+// both what runs and when.
+void refuse_strangers_file(Process& process, const std::string& path) {
+  const Briefing& briefing = process.state.settings->briefing;
+  const NamedFiles& files = *briefing.resumed_files;
+  const Uid user = process.self.job().uid;
+  const auto give_up = [&](const std::string& message, int status) {
+    process.self.add_notice({message});
+    throw ShellError{message, status};
+  };
+  const auto refuse = [&](std::string_view name, std::string_view why) {
+    give_up(fmt::format("the job is not resumed, since {} {}: submit it anew", name, why), 126);
+  };
+  FileStatus above = process.stat(path.starts_with('/') ? "/" : ".").status;
+  for (std::size_t end = 0; end != std::string::npos;) {
+    end = path.find('/', end + 1);
+    const std::string step = path.substr(0, end);
+    const Answer found = process.stat(step, /*follow_link=*/false);
+    const bool is_in_doubt = briefing.is_resumed_by_other || (above.mode & (S_IWOTH | S_ISVTX)) != 0;
+    // Its name could be taken between this look and its use.
+    if (found.error != 0 && is_in_doubt && path == files.program)
+      give_up(fmt::format("cannot open {}: {}", path, describe_errno(found.error)), 127);
+    if (found.error != 0) return;
+    const Uid owner{found.status.uid};
+    if (is_in_doubt && owner != root_uid && owner != user && !files.owners.contains(found.status.uid))
+      refuse(step, fmt::format("now belongs to user {}", found.status.uid));
+    above = S_ISLNK(found.status.mode) ? process.stat(step).status : found.status;
+  }
+  if (briefing.is_resumed_by_other && user == root_uid && path == files.program &&
+      (above.mode & (S_IWGRP | S_IWOTH)) != 0)
+    refuse(path, "can be changed by others than root");
+}
+
 // The shell's later questions start from its folder, so that is changed at once. To repeat this does no harm.
 WorkingFolder take_namesake(Process& process) {
   const WorkingFolder gone = process.state.settings->folder;
@@ -339,6 +372,8 @@ Flow start_shell(Process& process) {
   // The folder that a path leads to here is about to be taken for ours.
   if (!state.settings->briefing.knows_folder) process.check_folder();
   WorkingFolder folder = find_folder(process);
+  for (const std::string& path : state.settings->briefing.resumed_files.or_blank().paths)
+    refuse_strangers_file(process, path);
   if (heeds_ties) note_directory(process, folder.path);
   std::string directory = logical_directory(process);
   CommandLine command_line = read_command_line(process);

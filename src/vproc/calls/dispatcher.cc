@@ -122,6 +122,9 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                  [&](const request::Requeue& requeue) {
                    if (!may_control(requeue.caller, target.job().uid)) return answer({Error::not_permitted});
                    if (hooks_.room == nullptr) return answer({Error::refused});
+                   if (requeue.operator_id && requeue.operator_id != target.job().uid)
+                     static_cast<Vproc&>(target).add_notice(
+                         notice_of_operator(*requeue.operator_id, "requeued frames"));
                    hooks_.room->requeue(target, requeue.order, courier_.answerer(back));
                  },
                  [&](const request::SetGroup& change) { groups_.on_request(target, change, back); },

@@ -105,6 +105,7 @@ struct Move {
 struct Requeue {
   Uid caller{};
   Box<NeedOrder> order;
+  std::optional<Uid> operator_id;  // If an operator asks, with no order.
 };
 
 struct SetGroup {
