@@ -736,6 +736,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   if (!is_tied && streams_.are_machines_apart()) plan->other_seats = seats_for(ended.id, roster.view());
   auto job = create(*plan, /*is_from_afar=*/false, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
+  job->account_seen_on = standing.account_seen_on;
   job->notices.add({.text = describe_rerun(ended, request.attempt), .forbids_success = false});
   if (ended.is_being_resumed() && ended.resumer.value_or(ended.uid) != ended.uid)
     job->notices.add(notice_of_operator(*ended.resumer, "resumed the job"));

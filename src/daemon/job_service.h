@@ -134,7 +134,7 @@ class JobService {
   SendOff send_off_;
   Gate gate_;
   Prerequisites prerequisites_{node_.timers(), node_.kernel(), ledger_, gate_};
-  PresentRights rights_{node_.roster(), node_.timers(), ledger_};
+  PresentRights rights_{node_.roster(), node_.timers(), node_.post(), ledger_};
   Reruns reruns_;
   Steering steering_{node_.timers(), ledger_, node_.room()};
   QueueWaits queue_waits_{node_.roster(), node_.timers(), node_.post(), node_.room()};

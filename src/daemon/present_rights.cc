@@ -1,12 +1,10 @@
 #include "daemon/present_rights.h"
 
 #include <algorithm>
-#include <thread>
 
 namespace vproc {
 namespace {
 
-constexpr Duration lookups_life = 2s;  // Longer than Reruns takes to ask again.
 constexpr const char* no_account = "its user no longer has an account";
 constexpr Duration note_period = 10ms;
 // After a node's start. A job whose user has no account can only wait, but one can run without a group.
@@ -26,6 +24,12 @@ std::set<std::uint32_t> groups_beyond(const os::Memberships& account, const User
   return groups;
 }
 
+// A node that has started since the job did may be up before its server of accounts, and the C library
+// answers for a server that is missing as for one that says no.
+bool may_be_late(const AccountLookups::Finding& finding, const JobRecord& ended, Duration patience) {
+  return !ended.is_being_resumed() && ended.started < finding.since && finding.age < patience;
+}
+
 }  // namespace
 
 void keep_only_groups_of(const Caller& client, Caller& user) {
@@ -34,8 +38,11 @@ void keep_only_groups_of(const Caller& client, Caller& user) {
   keep_only(present, user);
 }
 
-PresentRights::PresentRights(const Roster& roster, Timers& timers, Ledger& ledger)
-    : roster_(roster), timers_(timers), ledger_(ledger), note_timer_(timers, [this] { note_accounts(); }) {
+PresentRights::PresentRights(const Roster& roster, Timers& timers, Post& post, Ledger& ledger)
+    : roster_(roster),
+      ledger_(ledger),
+      lookups_(roster, timers, post, ledger.options().wall_clock),
+      note_timer_(timers, [this] { note_accounts(); }) {
   ledger.on_settings([this](std::optional<JobId> changed) {
     const JobRecord* job = changed && rules_ != nullptr ? ledger_.find_as_first(*changed) : nullptr;
     if (job == nullptr || !job->is_resumable() || job->ended || job->uid == root_uid ||
@@ -47,55 +54,35 @@ PresentRights::PresentRights(const Roster& roster, Timers& timers, Ledger& ledge
   });
 }
 
-void PresentRights::heed(const AccessRules& rules) {
-  rules_ = &rules;
-  began_ = ledger_.options().wall_clock();
-}
-
-// A node that has started since the job did may be up before its server of accounts, and the C library
-// answers for a server that is missing as for one that says no.
-bool PresentRights::may_be_late(const JobRecord& ended, Duration patience) const {
-  return !ended.is_being_resumed() && ended.started < began_ &&
-         std::chrono::abs(ledger_.options().wall_clock() - began_) < patience;
-}
-
+// A user whom this machine does not know may be known on the one where the job was submitted.
 void PresentRights::note_accounts() {
   for (const auto& [job, user] : std::exchange(unnoted_, {})) {
-    if (!has_looked_up(user.uid)) {
+    NodeId judge = roster_.here();
+    const AccountLookups::Finding* finding = lookups_.find(user.uid, judge);
+    if (finding != nullptr && !finding->account && roster_.is_up(job.origin())) {
+      judge = job.origin();
+      finding = lookups_.find(user.uid, judge);
+    }
+    if (finding == nullptr) {
       unnoted_.emplace(job, user);
       note_timer_.set_within(note_period);
-    } else if (const std::optional<os::Memberships>& account = *lookups_.at(user.uid).found.get()) {
-      JobRecord news{.id = job, .account_seen_on = roster_.machine()};
-      if (auto unlisted = groups_beyond(*account, user.held); !unlisted.empty())
+    } else if (finding->account) {
+      JobRecord news{.id = job, .account_seen_on = roster_.find(judge)->machine};
+      if (auto unlisted = groups_beyond(*finding->account, user.held); !unlisted.empty())
         news.unlisted_groups = std::move(unlisted);
       ledger_.amend(news);
     }
   }
 }
 
-bool PresentRights::are_known(const JobRecord& ended) {
-  return !needs_lookup(ended) || has_looked_up(ended.uid);
+NodeId PresentRights::judge_of(const JobRecord& ended) const {
+  const auto& members = roster_.view().members;
+  const auto there = std::ranges::find(members, ended.account_seen_on, &Member::machine);
+  return there == members.end() || there->machine == roster_.machine() ? roster_.here() : there->node;
 }
 
-bool PresentRights::has_looked_up(Uid user) {
-  const Instant now = timers_.now();
-  std::erase_if(lookups_,
-                [now](const auto& entry) { return entry.second.stale_at < now && entry.second.is_over(); });
-  if (!lookups_.contains(user)) {
-    std::packaged_task task([user] { return os::memberships_of(static_cast<std::uint32_t>(user)); });
-    Lookup lookup{task.get_future()};
-    try {
-      std::thread(std::move(task)).detach();
-    } catch (const std::system_error&) {
-      return false;  // There is no thread to spare just now.
-    }
-    lookups_[user] = std::move(lookup);
-    lookups_[user].stale_at = now + lookups_life;
-  }
-  Lookup& lookup = lookups_.at(user);
-  if (lookup.is_over()) return lookup.found.get().has_value();
-  lookup.stale_at = now + lookups_life;
-  return false;
+bool PresentRights::are_known(const JobRecord& ended) {
+  return !needs_lookup(ended) || lookups_.find(ended.uid, judge_of(ended)) != nullptr;
 }
 
 std::optional<Gate::Bar> PresentRights::bar_to_queued(const Gate::Entrant& entrant) {
@@ -111,16 +98,21 @@ std::optional<Gate::Bar> PresentRights::bar_to_queued(const Gate::Entrant& entra
   return standing.is_in_doubt ? wait : Gate::Bar{*standing.ban, true};
 }
 
-PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobRecord& ended) const {
+PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobRecord& ended) {
+  std::string seen_on;
   const net::Identity earlier{user.uid, user.gid, user.groups};
   if (needs_lookup(ended)) {
-    if (const std::optional<os::Memberships>& known = *lookups_.at(ended.uid).found.get()) {
+    const NodeId judge = judge_of(ended);
+    const AccountLookups::Finding& finding = *lookups_.find(ended.uid, judge);
+    if (judge != roster_.here() || !finding.account) seen_on = ended.account_seen_on;
+    if (const std::optional<os::Memberships>& known = finding.account) {
       const bool lacks_listed_group = !std::ranges::includes(ended.unlisted_groups.or_blank(),
                                                              groups_beyond(*known, {user.gid, user.groups}));
-      if (lacks_listed_group && may_be_late(ended, patience_with_groups)) return {.is_in_doubt = true};
+      if (lacks_listed_group && may_be_late(finding, ended, patience_with_groups))
+        return {.is_in_doubt = true};
       keep_only(*known, user);
-    } else if (ended.account_seen_on == roster_.machine()) {
-      return {.ban = no_account, .is_in_doubt = may_be_late(ended, patience_with_accounts)};
+    } else if (ended.account_seen_on == roster_.find(judge)->machine) {
+      return {.ban = no_account, .is_in_doubt = may_be_late(finding, ended, patience_with_accounts)};
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {
     user.groups = ended.resumers_groups->groups;
@@ -129,7 +121,8 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
   if (rules_ == nullptr) return {user.uid == root_uid};
   const net::Identity identity{user.uid, user.gid, user.groups};
   const bool is_operator = rules_->is_operator(identity);
-  return {is_operator, rules_->ban_on(identity), !is_operator && rules_->is_operator(earlier)};
+  return {is_operator, rules_->ban_on(identity), !is_operator && rules_->is_operator(earlier), false,
+          seen_on};
 }
 
 }  // namespace vproc
