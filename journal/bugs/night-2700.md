@@ -6,6 +6,6 @@ Found by an independent test of the mend of [night-1103](night-1103.md), which h
 
 **Fix.** The record names the machine, and only that one judges.
 
-**Cost.** If the first coordinator's seat has moved to another machine since, a removed account's job is run again with its groups.
+Since [guards-9463](guards-9463.md), that machine is asked wherever the first coordinator is.
 
 **Test.** `retried-job-is-run-again-by-a-coordinator-that-never-had-its-users-account`.

@@ -259,7 +259,14 @@ std::optional<std::string> Waiter::waits_for() const {
 // One inside another is no attempt of its own, and one that was put back is in the history already.
 std::optional<NeedFacts> Waiter::queued_need() const {
   const bool is_inner = room::room_of(*self_) && !Kernel::tenancy_of(*self_)->is_on_its_way;
-  return is_inner || wish_.record ? std::nullopt : std::optional(facts());
+  if (is_inner || wish_.record) return std::nullopt;
+  // Anybody's listing of processes is copied on several nodes, at no cost to this need's user.
+  constexpr std::size_t longest_listed_path = 512;
+  NeedFacts listed = facts();
+  for (std::string* path : {&listed.log, &listed.output}) {
+    if (path->size() > longest_listed_path) std::string().swap(*path);
+  }
+  return listed;
 }
 
 NeedFacts Waiter::facts() const {
