@@ -47,9 +47,10 @@ std::optional<mounts::Verdict> MountTable::verdict_if_bare(std::string_view path
 
 OrErrno<mounts::Verdict> MountTable::verdict_on(const struct statx& thing, pid_t viewer) {
   const std::scoped_lock lock(mutex_);
-  if (const auto known = by_id_.find(thing.stx_mnt_id); known != by_id_.end()) return known->second;
+  const std::pair id(thing.stx_mnt_id, makedev(thing.stx_dev_major, thing.stx_dev_minor));
+  if (const auto known = by_id_.find(id); known != by_id_.end()) return known->second;
   auto verdict = judge(thing, viewer);
-  if (verdict) by_id_[thing.stx_mnt_id] = *verdict;
+  if (verdict) by_id_[id] = *verdict;
   return verdict;
 }
 

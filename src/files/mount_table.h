@@ -38,7 +38,8 @@ class MountTable {
   const mounts::Declarations declared_;
   std::mutex mutex_;  // Guards all below.
   os::MountChanges changes_;
-  std::map<std::uint64_t, mounts::Verdict> by_id_;
+  // With the device, since `changes_` knows nothing of a container's mounts, whose IDs are used again too.
+  std::map<std::pair<std::uint64_t, dev_t>, mounts::Verdict> by_id_;
   std::map<std::string, std::string> points_;
   std::vector<std::string> bare_;
 };

@@ -60,6 +60,17 @@ os::Fd reopen_to_read(int fd) {
   return os::Fd(open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
+// The program's own opening may have a lock, which must not outlast it. If the file's mode forbids a new
+// one, NFS still sends the pages before it tells the file's time.
+OrErrno<void> send_pages(int fd) {
+  const os::Fd opened = reopen_to_read(fd);
+  struct statx status {};
+  const int result = opened ? fdatasync(opened.get())
+                            : statx(fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
+  const bool is_removed = result != 0 && (errno == ESTALE || errno == ENOENT);
+  return result == 0 || is_removed ? OrErrno<void>() : tl::unexpected(errno);
+}
+
 OrErrno<mounts::Verdict> SharedPaths::verdict_behind(pid_t thread, int fd) {
   mounts_.forget_if_changed();
   return glance(AT_FDCWD, in_proc(thread, fmt::format("fd/{}", fd)).c_str())

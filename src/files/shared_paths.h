@@ -26,7 +26,8 @@ enum class Sweep : std::uint8_t { flush, refresh };
 
 // The type, inode and mount of a thing, as this machine has them cached. It never waits for a file server.
 OrErrno<struct statx> glance(int folder, const char* path = "");
-os::Fd reopen_to_read(int fd);  // For a regular file. It may wait for a file server.
+os::Fd reopen_to_read(int fd);     // For a regular file. It may wait for a file server.
+OrErrno<void> send_pages(int fd);  // Likewise. The descriptor need only have been opened with O_PATH.
 
 class SharedPaths {
  public:

@@ -19,16 +19,6 @@ namespace {
 using files::Route;
 using Aim = Route::Aim;
 
-// Empty unless the call opens a path, and has its flags in a register.
-std::optional<open_how> opening_in(const Registers& call) {
-  switch (call.call()) {
-    case SYS_creat: return open_how{.flags = O_WRONLY | O_CREAT | O_TRUNC};
-    case SYS_open: return open_how{.flags = call.arg(1)};
-    case SYS_openat: return open_how{.flags = call.arg(2)};
-    default: return std::nullopt;
-  }
-}
-
 std::optional<open_how> opening_of(const Syscall& call) {
   return call.number() == SYS_openat2 ? call.tracee.load<open_how>(call.arg(2)) : opening_in(call.entry);
 }
@@ -40,21 +30,6 @@ std::string path_in_address(const Syscall& call) {
       address[0] != AF_UNIX)
     return {};
   return &address[sizeof(sa_family_t)];
-}
-
-Route route_in(const Registers& call, pid_t tid, const PathArgument& given, std::string path,
-               const std::optional<open_how>& how) {
-  const bool is_reversed = given.flags != no_argument && (call.arg(given.flags) & given.reversing_flag) != 0;
-  Route route{.path = std::move(path),
-              .aim = given.aim,
-              .follows_last = given.follows_last != is_reversed,
-              .thread = tid,
-              .folder = given.folder == no_argument ? AT_FDCWD : call.int_arg(given.folder)};
-  if (!how) return route;
-  route.follows_last = (how->flags & O_NOFOLLOW) == 0 && (~how->flags & (O_CREAT | O_EXCL)) != 0;
-  route.is_folder_root = (how->resolve & RESOLVE_IN_ROOT) != 0;
-  if ((how->flags & O_PATH) != 0) route.aim = Aim::look;
-  return route;
 }
 
 // Empty if the call was given no path, and so is about a descriptor or is going to fail.
@@ -91,15 +66,6 @@ Task walk(Syscall& call, Route route, files::Reached& reached) {
   if (!found && found.error() == only_at_home) co_return co_await go_to_local_place(call, route.path);
   if (!found) co_return call.fail(found.error() == out_of_processes ? ENOMEM : found.error());
   reached = std::move(*found);
-}
-
-likeness::FileUse::Kind kind_of_use(const Registers& call, const Route& route,
-                                    const std::optional<open_how>& how) {
-  using Kind = likeness::FileUse::Kind;
-  if (how && ties::may_change_file(static_cast<int>(how->flags))) return Kind::change;
-  if (how && (how->flags & (O_DIRECTORY | O_PATH)) == O_DIRECTORY) return Kind::list;
-  const bool reads_link = call.call() == SYS_readlink || call.call() == SYS_readlinkat;
-  return route.aim == Aim::name && !reads_link ? Kind::change : Kind::read;
 }
 
 Task walk_paths(Syscall& call, const PathCall& known, std::optional<open_how> how) {

@@ -5,6 +5,7 @@
 
 #include <climits>
 
+#include "files/path_use.h"
 #include "likeness/sighting.h"
 #include "native/calls/calls.h"
 #include "native/move/setting.h"
@@ -71,11 +72,6 @@ Task await_marks(Syscall& call, const files::Route& route, const files::Reached&
   outcome = match.is_alike ? Outcome::alike : Outcome::differs;
 }
 
-// Only the daemon knows whether the machine's own /tmp is a difference.
-bool may_differ(std::string_view path, const ties::Places& places) {
-  return likeness::is_compared(path, places) || (!places.has_farms_tmp && ties::is_replaced(path));
-}
-
 // A child of vfork cannot move. So it executes any file, and is then made to execute the right one elsewhere.
 void execute_placeholder(Syscall& call, const std::string& wanted) {
   call.process.lineage.missing_program = wanted.find('/') == wanted.npos ? "./" + wanted : wanted;
@@ -84,32 +80,18 @@ void execute_placeholder(Syscall& call, const std::string& wanted) {
 
 // Marks spare the daemon most questions, but it must hear of each change.
 bool is_unnoted_change(const Services& services, const files::Reached& reached, Kind kind) {
-  return kind == Kind::change && !services.is_on_jobs_model && services.places && reached.ends_on_own_disk &&
-         likeness::is_compared(reached.path, *services.places) &&
-         !likeness::is_kept_by_each_machine(reached.path) &&
+  return !services.is_on_jobs_model && services.places &&
+         files::is_noted_change(reached, kind, *services.places) &&
          !services.file_comparisons.has_noted_change(reached.path);
 }
 
-bool is_servers_in_doubt(const Services& services, const files::Reached& reached) {
-  return !reached.ends_on_own_disk && !services.file_comparisons.is_in_served_folder(reached.path) &&
-         likeness::is_compared(reached.path, *services.places);
-}
-
-// On the way to a file server, the last link here comes first, and then the file, of which the model may have
-// a copy.
 likeness::FileUse use_of(const Services& services, bridge::Key process, const files::Route& route,
                          const files::Reached& reached, Kind kind) {
-  likeness::FileUse use{reached.own_way};
-  if (reached.ends_on_own_disk)
-    use = {reached.own_way, route.aim == files::Route::Aim::run ? Kind::run : kind, route.follows_last};
-  if (route.aim != files::Route::Aim::run && is_servers_in_doubt(services, reached) &&
-      (!may_differ(use.path, *services.places) ||
-       services.file_comparisons.known(process, use) == Outcome::alike))
-    use = {reached.path, kind, route.follows_last};
-  use.is_opened = route.aim == files::Route::Aim::open && reached.size > likeness::largest_digested;
-  if (reached.lacks_interpreter) use = {reached.path, Kind::run};
-  use.path.resize(std::min<std::size_t>(use.path.size(), PATH_MAX));
-  return use;
+  const FileComparisons& said = services.file_comparisons;
+  return files::use_of(
+      route, reached, kind, *services.places,
+      {[&](std::string_view path) { return said.is_in_served_folder(path); },
+       [&](const likeness::FileUse& use) { return said.known(process, use) == Outcome::alike; }});
 }
 
 }  // namespace
@@ -125,7 +107,7 @@ bool is_known_alike(const Services& services, bridge::Key process, const files::
     return true;
   const likeness::FileUse use = use_of(services, process, route, reached, kind);
   return services.file_comparisons.known(process, use) == Outcome::alike ||
-         !may_differ(ties::normal_path(use.path), *services.places);
+         !files::may_differ(ties::normal_path(use.path), *services.places);
 }
 
 Task go_to_local_place(Syscall& call, std::string path) {

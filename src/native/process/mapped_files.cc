@@ -33,23 +33,11 @@ OrErrno<void> renew_pages(files::SharedPaths& shared, const std::string& path) {
   return shared.drop_stale_pages(opened.get());
 }
 
-// The program's own opening may have a lock, which must not outlast it. If the file's mode forbids a new
-// one, NFS still sends the pages before it tells the file's time.
-OrErrno<void> send_pages(const RealFd& file) {
-  const os::Fd opened = files::reopen_to_read(file.get());
-  struct statx status {};
-  const int result = opened
-                         ? fdatasync(opened.get())
-                         : statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
-  const bool is_removed = result != 0 && (errno == ESTALE || errno == ENOENT);
-  return result == 0 || is_removed ? OrErrno<void>() : tl::unexpected(errno);
-}
-
 OrErrno<void> send_pages_by_name(const std::string& path, std::uint64_t inode) {
   const RealFd file = RealFd::open(path, O_PATH);
   if (!file) return tl::unexpected(errno);
   return files::glance(file.get()).and_then([&](const struct statx& found) {
-    return found.stx_ino == inode ? send_pages(file) : tl::unexpected(ESTALE);
+    return found.stx_ino == inode ? files::send_pages(file.get()) : tl::unexpected(ESTALE);
   });
 }
 
@@ -188,7 +176,8 @@ OrErrno<void> MappedFiles::flush(files::SharedPaths& shared, const Table& files,
   std::set<std::uint64_t> synced;
   for (const auto& [inode, held] : files) {
     const files::SharedPaths::Wait wait(shared, held.path);
-    auto sent = held.file != nullptr ? send_pages(*held.file) : send_pages_by_name(held.path, inode);
+    auto sent =
+        held.file != nullptr ? files::send_pages(held.file->get()) : send_pages_by_name(held.path, inode);
     if (has_lost_name(sent) && thread) {
       if (mappings.empty()) mappings = procfs::brief_mappings(*thread);
       const auto mapping = std::ranges::find(mappings, inode, &procfs::Mapping::inode);

@@ -32,6 +32,7 @@
 #include "native/process/unseen_looks.h"
 #include "native/remote/remote_vproc.h"
 #include "native/remote/streams.h"
+#include "native/trace/scheduling.h"
 #include "native/trace/tracer.h"
 #include "native/trace/zygote.h"
 #include "procview/directory.h"
@@ -50,7 +51,7 @@ struct Services {
   Tracer& tracer();
   // A program is this much nicer than its job asks, so that programs which saturate every core cannot hold up
   // the daemon's heartbeats. Jobs thus keep the order, and the ratios, that their own niceness gives them.
-  int added_niceness() const { return agent.is_fenced() ? 10 : 0; }
+  int added_niceness() const { return agent.is_fenced() ? programs_niceness : 0; }
   void listen_to(RealFd listener);  // Throws Refusal.
 
   const ties::Places& local_places() const;  // The usual ones, if there is only one machine.

@@ -5,10 +5,13 @@
 
 #include <algorithm>
 
+#include "ties/places.h"
+
 namespace vproc::native {
 namespace {
 
-using Aim = files::Route::Aim;
+using files::Route;
+using Aim = Route::Aim;
 
 // Newer than Debian 12's headers.
 constexpr long fchmodat2 = 452, setxattrat = 463, getxattrat = 464, listxattrat = 465, removexattrat = 466;
@@ -97,6 +100,39 @@ std::span<const PathCall> path_calls() { return all; }
 const PathCall* find_path_call(long number) {
   const auto* found = std::ranges::find(all, number, &PathCall::number);
   return found == all.end() ? nullptr : found;
+}
+
+std::optional<open_how> opening_in(const Registers& call) {
+  switch (call.call()) {
+    case SYS_creat: return open_how{.flags = O_WRONLY | O_CREAT | O_TRUNC};
+    case SYS_open: return open_how{.flags = call.arg(1)};
+    case SYS_openat: return open_how{.flags = call.arg(2)};
+    default: return std::nullopt;
+  }
+}
+
+Route route_in(const Registers& call, pid_t tid, const PathArgument& given, std::string path,
+               const std::optional<open_how>& how) {
+  const bool is_reversed = given.flags != no_argument && (call.arg(given.flags) & given.reversing_flag) != 0;
+  Route route{.path = std::move(path),
+              .aim = given.aim,
+              .follows_last = given.follows_last != is_reversed,
+              .thread = tid,
+              .folder = given.folder == no_argument ? AT_FDCWD : call.int_arg(given.folder)};
+  if (!how) return route;
+  route.follows_last = (how->flags & O_NOFOLLOW) == 0 && (~how->flags & (O_CREAT | O_EXCL)) != 0;
+  route.is_folder_root = (how->resolve & RESOLVE_IN_ROOT) != 0;
+  if ((how->flags & O_PATH) != 0) route.aim = Aim::look;
+  return route;
+}
+
+likeness::FileUse::Kind kind_of_use(const Registers& call, const Route& route,
+                                    const std::optional<open_how>& how) {
+  using Kind = likeness::FileUse::Kind;
+  if (how && ties::may_change_file(static_cast<int>(how->flags))) return Kind::change;
+  if (how && (how->flags & (O_DIRECTORY | O_PATH)) == O_DIRECTORY) return Kind::list;
+  const bool reads_link = call.call() == SYS_readlink || call.call() == SYS_readlinkat;
+  return route.aim == Aim::name && !reads_link ? Kind::change : Kind::read;
 }
 
 }  // namespace vproc::native

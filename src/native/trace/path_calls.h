@@ -2,10 +2,14 @@
 // that administer the machine, such as mount and swapon, are left out.
 #pragma once
 
+#include <linux/openat2.h>
+
 #include <array>
 #include <span>
 
 #include "files/walk.h"
+#include "likeness/file_use.h"
+#include "native/trace/registers.h"
 
 namespace vproc::native {
 
@@ -31,5 +35,12 @@ struct PathCall {
 
 std::span<const PathCall> path_calls();
 const PathCall* find_path_call(long number);
+
+// Empty unless the call opens a path, and has its flags in a register.
+std::optional<open_how> opening_in(const Registers& call);
+files::Route route_in(const Registers& call, pid_t tid, const PathArgument& given, std::string path,
+                      const std::optional<open_how>& how);
+likeness::FileUse::Kind kind_of_use(const Registers& call, const files::Route& route,
+                                    const std::optional<open_how>& how);
 
 }  // namespace vproc::native

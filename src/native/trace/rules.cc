@@ -127,10 +127,9 @@ void Rules::add(std::uint32_t action, std::span<const int> calls, Conditions onl
   }
 }
 
-std::vector<sock_filter> Rules::compile() const {
+std::vector<sock_filter> Rules::compile(std::uint32_t for_other_abis) const {
   Assembler code;
-  const Assembler::Label allowed = code.give(SECCOMP_RET_ALLOW),
-                         foreign = code.give(SECCOMP_RET_ERRNO | ENOSYS);
+  const Assembler::Label allowed = code.give(SECCOMP_RET_ALLOW), foreign = code.give(for_other_abis);
   // The last is the number of a call that its tracer has cancelled.
   std::map<std::uint32_t, Assembler::Label> from{
       {0, allowed}, {__X32_SYSCALL_BIT, foreign}, {UINT32_MAX, allowed}};

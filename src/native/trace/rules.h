@@ -6,6 +6,7 @@
 #include <linux/seccomp.h>
 #include <seccomp.h>
 
+#include <cerrno>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -29,7 +30,7 @@ class Rules {
     add(SECCOMP_RET_ERRNO | error, calls, only_if);
   }
 
-  std::vector<sock_filter> compile() const;
+  std::vector<sock_filter> compile(std::uint32_t for_other_abis = SECCOMP_RET_ERRNO | ENOSYS) const;
 
  private:
   class Assembler;

@@ -9,6 +9,7 @@
 namespace vproc::native {
 
 inline constexpr int io_priority_of_thread = 1;  // <linux/ioprio.h> is not valid C++.
+inline constexpr int programs_niceness = 10;     // Above their caller's, so that they yield to the daemon.
 
 struct Scheduling {
   int policy = SCHED_OTHER, priority = 0;
