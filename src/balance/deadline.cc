@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "room/evictions.h"
+#include "room/kept_holds.h"
 
 namespace vproc::balance {
 namespace {
@@ -104,6 +105,7 @@ void Deadline::step() {
     if (const Lease* lease = room_.evictions().lease_of(id)) press_need(id, hold, Lease(*lease), park);
   }
   if (timers_.now() < times_->terminate) return;
+  for (const HoldId id : room_.kept_holds().frozen()) room_.kept_holds().evict_frozen(id);
   const std::vector<Vproc*> residents = kernel_.residents();
   if (!elders_) std::ranges::transform(residents, std::back_inserter(elders_.emplace()), &Vproc::pid);
   for (Vproc* process : residents) {

@@ -4,7 +4,7 @@ find_package(nlohmann_json REQUIRED)
 # Commands register themselves, so they are linked as objects and not from an archive.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 vproc_group(sources)
-vproc_program(vp SOURCES ${sources} USES vproc_annals vproc_client vproc_etcd vproc_files vproc_frames vproc_obituary vproc_ties
+vproc_program(vp SOURCES ${sources} USES vproc_annals vproc_client vproc_etcd vproc_files vproc_frames vproc_obituary vproc_spawner vproc_ties
               CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_link_libraries(vp PRIVATE libedit.a libncurses.a libtinfo.a libbsd.a libmd.a)
 

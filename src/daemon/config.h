@@ -17,6 +17,7 @@
 #include "net/socket.h"
 #include "room/need.h"
 #include "spawner/farm_tmp.h"
+#include "spawner/keepers_roll.h"
 #include "ties/places.h"
 #include "vproc/tenancy.h"
 
@@ -101,7 +102,9 @@ struct Config {
   // number, unless that is "auto" and so may change.
   std::string lasting_name;
 
-  std::filesystem::path keepers_doors() const { return folder / ("keepers-" + lasting_name); }
+  std::filesystem::path keepers_doors() const {
+    return folder / (std::string(spawner::doors_prefix) + lasting_name);
+  }
 };
 
 // An error begins with the file's name and the line. Relative paths start from the file's folder.

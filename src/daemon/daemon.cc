@@ -648,7 +648,7 @@ void Daemon::stop() {
       Node& node = services_->node();
       node.submit([this, &node] {
         node.balance().deadline().set_for_stop(std::max(drain_ends_ - net::now(), Duration()));
-        if (!config_.capacity.is_transient) services_->keepers().set_all_aside();
+        services_->keepers().set_all_aside();
       });
     }
   }

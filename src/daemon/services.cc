@@ -127,7 +127,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   }
   node_.room().name_devices(config.devices);
   node_.room().hooks().are_programs_held_up = [this](JobId job) { return agents_.permits().is_in_line(job); };
-  if (config.heeds_ties) node_.room().hooks().flush = std::bind_front(&files::MountFlushes::flush, &flushes_);
+  node_.room().hooks().flush = std::bind_front(&Services::flush_writes_of, this);
   if (config.heeds_ties)
     add_listener(programs_.hooks().leaving, std::bind_front(&KilledWrites::on_leaving, &killed_writes_));
   if (config.heeds_ties)
@@ -153,6 +153,7 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   clients_.jobs().on_started = std::bind_front(&NativeHost::note_new_job, &programs_);
   clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
+  node_.balance().drain().add_duty(std::bind_front(&keeper::Keepers::drain_progress, &keepers_));
   node_.balance().drain().add_duty([this] {
     return balance::DrainProgress{scratch_.is_idle() ? "" : "ended jobs' scratch folders to be removed"};
   });
@@ -189,6 +190,13 @@ void Services::extend_lease(Instant end) {
   agent_reports_.look_for_stalls(std::chrono::steady_clock::now());
   agents_.renew_lease(end.time_since_epoch());
   keepers_.renew_lease(end.time_since_epoch());
+}
+
+bool Services::flush_writes_of(JobId job, std::function<void()> done) {
+  const auto flush_mounts = [this](JobId same, std::function<void()> then) {
+    return config_.heeds_ties && flushes_.flush(same, std::move(then));
+  };
+  return keepers_.flush(flush_mounts, job, std::move(done));
 }
 
 void Services::look_at_mounts() {

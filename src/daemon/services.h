@@ -65,6 +65,7 @@ class Services {
 
  private:
   mounts::Declarations declarations_for(const Job& job);
+  bool flush_writes_of(JobId job, std::function<void()> done);  // As room::Flushes::Hooks has it.
   void look_at_mounts();
 
   const Config& config_;
@@ -86,7 +87,7 @@ class Services {
   NeedFolders need_folders_;
   KilledWrites killed_writes_{node_.roster(), node_.timers(),
                               node_.post(),   node_.kernel(),
-                              ledger_,        std::bind_front(&files::MountFlushes::flush, &flushes_)};
+                              ledger_,        std::bind_front(&Services::flush_writes_of, this)};
   Receipts receipts_{node_.kernel(), ledger_, files_};
   std::unique_ptr<Sweeper> tape_sweeper_;
   std::unique_ptr<OwnFolders> own_folders_;  // Null unless jobs have the farm's /tmp.

@@ -90,10 +90,11 @@ void Attempts::take(FrameFound /*event*/, Effects& out) {
   tell("a kept frame went on after node failure", out);
 }
 
-void Attempts::take(FrameLost /*event*/, Effects& out) {
+void Attempts::take(FrameLost lost, Effects& out) {
   INVARIANT(is<Awaiting>(), "a frame was lost that was not awaited");
   Ended ended = std::get<Awaiting>(stage_).ended;
   ended.is_kept = false;
+  if (lost.was_evicted) ended.status = Status::evicted();
   stage_ = Running{};
   take(ended, out);
 }

@@ -59,7 +59,9 @@ struct Started {
 };
 struct InputTaken {};  // From a stream that the attempt has inherited. It cannot be given again.
 struct FrameFound {};
-struct FrameLost {};  // It can neither run nor write any more.
+struct FrameLost {  // It can neither run nor write any more.
+  bool was_evicted = false;
+};
 struct Swept {};
 struct Rewound {};
 struct CannotRewind {};

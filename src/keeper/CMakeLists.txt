@@ -1,1 +1,1 @@
-vproc_library(keeper USES vproc_files vproc_likeness vproc_node vproc_spawner vproc_stored vproc_streams)
+vproc_library(keeper USES vproc_files vproc_likeness vproc_native vproc_node vproc_spawner vproc_stored vproc_streams)

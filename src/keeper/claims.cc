@@ -10,11 +10,15 @@ constexpr Duration patience_with_rivals = 10s;
 
 }  // namespace
 
-Claims::Standing Claims::follow(Vproc& self, const std::vector<SharedFile>& files) {
-  std::erase_if(claims_, [&](const Claim& claim) { return std::ranges::count(files, claim.file) == 0; });
+Claims::Standing Claims::follow(Vproc& self, const std::vector<SharedFile>& files, Duration patience) {
+  // A file keeps its claim if it becomes a log, or is opened under another name.
+  const auto name_of = [](const SharedFile& file) { return std::tuple(file.inode, file.mount, file.birth); };
+  const auto name_in = [&](const Claim& claim) { return name_of(claim.file); };
+  std::erase_if(claims_,
+                [&](const Claim& claim) { return std::ranges::count(files, name_in(claim), name_of) == 0; });
   for (const SharedFile& file : files) {
-    if (std::ranges::count(claims_, file, &Claim::file) != 0) continue;
-    Claim& claim = claims_.emplace_back(timers_, file);
+    if (std::ranges::count(claims_, name_of(file), name_in) != 0) continue;
+    Claim& claim = claims_.emplace_back(timers_, file, std::max(patience, patience_with_rivals));
     claim.seek = [this, &self, &claim] { seek(self, claim); };
     claim.seek();
   }
@@ -29,7 +33,7 @@ Claims::Standing Claims::follow(Vproc& self, const std::vector<SharedFile>& file
 void Claims::seek(Vproc& self, Claim& claim) {
   const auto found = [this, &self, &claim](std::shared_ptr<void> hold) {
     claim.hold = std::move(hold);
-    claim.is_refused = claim.hold == nullptr && timers_.now() >= claim.since + patience_with_rivals;
+    claim.is_refused = claim.hold == nullptr && timers_.now() >= claim.until;
     if (claim.hold == nullptr && !claim.is_refused) return claim.retry.set(claims_period);
     self.wake();
   };

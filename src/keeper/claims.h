@@ -19,15 +19,16 @@ class Claims {
     const SharedFile* refused = nullptr;  // Another machine has kept it for long.
   };
   // Seeks those files, and gives up all others. `self` is woken when the standing may have changed.
-  Standing follow(Vproc& self, const std::vector<SharedFile>& files);
+  // A new claim waits for a rival for `patience`, or for the usual time if that is longer.
+  Standing follow(Vproc& self, const std::vector<SharedFile>& files, Duration patience);
 
  private:
   struct Claim {
-    Claim(Timers& timers, SharedFile file)
-        : file(std::move(file)), since(timers.now()), retry(timers, [this] { seek(); }) {}
+    Claim(Timers& timers, SharedFile file, Duration patience)
+        : file(std::move(file)), until(timers.now() + patience), retry(timers, [this] { seek(); }) {}
 
     SharedFile file;
-    Instant since;
+    Instant until;
     std::shared_ptr<void> hold;
     bool is_refused = false;
     std::function<void()> seek;

@@ -2,273 +2,239 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
+#include <linux/capability.h>
 #include <sched.h>
-#include <sys/fanotify.h>
+#include <sys/file.h>
 #include <sys/fsuid.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
-#include <filesystem>
-#include <map>
-#include <set>
-#include <sstream>
-
-#include "base/errnos.h"
+#include "base/only_at_home.h"
+#include "base/refused_mount.h"
 #include "files/anchor.h"
-#include "keeper/frame.h"
-#include "likeness/sighting.h"
-#include "os/mountinfo.h"
-#include "spawner/nfs_mounts.h"
-#include "spawner/proc_text.h"
+#include "keeper/comparisons.h"
+#include "keeper/written_files.h"
+#include "native/calls/calls.h"
+#include "native/trace/path_calls.h"
 
 namespace vproc::keeper {
 namespace {
 
-using mounts::Coherence;
+namespace procfs = native::procfs;
+using files::Reached;
+using native::Registers;
+using Kind = likeness::FileUse::Kind;
+using Use = WrittenFiles::Use;
 
-// A mount that has stalled is marked when it answers again, and keeps no frame from starting.
-constexpr Duration patience_with_mounts = 2s;
+constexpr std::size_t versions_known = 1 << 14;  // Of the files whose stale pages have been dropped.
 
-constexpr std::size_t most_claims_bytes = 100 << 10;  // So that they fit in a report.
-
-// Appends and mapped pages from two machines overwrite each other. A file that is being made cannot be
-// another's yet, and a cache is written so on any farm.
-bool is_at_risk(int flags, const std::string& path) {
-  const bool is_in_place = (flags & O_ACCMODE) == O_RDWR && (flags & O_EXCL) == 0;
-  return (flags & O_APPEND) != 0 || (is_in_place && !likeness::is_machines_own(path));
+std::optional<open_how> opening_of(pid_t thread, const Registers& call) {
+  if (call.call() != SYS_openat2) return native::opening_in(call);
+  open_how how{};
+  native::read_memory(thread, call.arg(2), {reinterpret_cast<char*>(&how), sizeof how});
+  return how;
 }
 
-struct statx status_of(const os::Fd& file, int how = AT_STATX_DONT_SYNC) {
-  struct statx found {};
-  statx(file.get(), "", AT_EMPTY_PATH | how, STATX_TYPE | STATX_INO | STATX_SIZE | STATX_MNT_ID, &found);
-  return found;
+bool removes_name(const Registers& call) {
+  constexpr std::array calls{SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat};
+  return std::ranges::count(calls, call.call()) != 0 ||
+         (call.call() == SYS_renameat2 && call.int_arg(4) == 0);
 }
 
-// Empty if they cannot be told, as for io_uring. The thread may not have gone to sleep yet.
-std::optional<int> flags_of_open(pid_t thread) {
-  const std::string file = fmt::format("/proc/{}/syscall", thread);
-  std::string call;
-  while ((call = spawner::text_of(file)).starts_with("running")) sched_yield();
-  long number = -1;
-  std::array<unsigned long, 3> arguments{};
-  std::istringstream(call) >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2];
-  switch (number) {
-    case SYS_open: return arguments[1];
-    case SYS_openat: return arguments[2];
-    case SYS_creat: return O_WRONLY | O_CREAT | O_TRUNC;
-    case SYS_execve:
-    case SYS_execveat: return O_RDONLY;
-    case SYS_openat2: {
-      std::uint64_t flags = 0;  // The first member of its open_how.
-      const iovec here{&flags, sizeof flags}, there{std::bit_cast<void*>(arguments[2]), sizeof flags};
-      if (process_vm_readv(thread, &here, 1, &there, 1, 0) == sizeof flags) return flags;
-      return std::nullopt;
-    }
-    default: return std::nullopt;
-  }
-}
-
-// An opening that cannot be told is taken for the worst that the frame's user could do.
-int worst_flags_on(const os::Fd& file) {
-  return faccessat(file.get(), "", W_OK, AT_EMPTY_PATH | AT_EACCESS) == 0 ? O_RDWR | O_APPEND : O_RDONLY;
-}
-
-std::string path_of(const os::Fd& file) {
-  std::error_code ignored;
-  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get()), ignored);
+bool makes_name(const Registers& call) {
+  constexpr std::array calls{SYS_mkdir, SYS_mkdirat, SYS_mknod,  SYS_mknodat,  SYS_symlink,  SYS_symlinkat,
+                             SYS_link,  SYS_linkat,  SYS_rename, SYS_renameat, SYS_renameat2};
+  return std::ranges::count(calls, call.call()) != 0;
 }
 
 class FileWatch {
  public:
-  // `root` and `mountinfo` are the frame's.
-  FileWatch(const FileRules& rules, os::Fd keeper, os::Fd group, os::Fd root, os::Fd mountinfo)
-      : rules_(rules),
+  FileWatch(const Start& start, os::Fd keeper)
+      : rules_(*start.files),
         keeper_(std::move(keeper)),
-        group_(std::move(group)),
-        root_(std::move(root)),
-        mountinfo_(std::move(mountinfo)) {}
-
-  void mark_mounts() {
-    const OrErrno<os::Mounts> all = os::read_mounts(mountinfo_);
-    if (!all) give_up(keeper_, "list its mounts", all.error());
-    std::vector<std::future<int>> marks;
-    const auto before = std::exchange(verdicts_, {});
-    for (const mounts::Mount& mount : *all) {
-      const mounts::Verdict& verdict = verdicts_[mount.id] = mounts::judge(mount, rules_.mounts);
-      const std::uint64_t events = events_on(mount, verdict);
-      if (events == 0 || before.contains(mount.id) || mounts::mount_holding(mount.path, *all) != &mount)
-        continue;
-      marks.push_back(spawner::on_thread([this, events, path = "." + mount.path] {
-        return fanotify_mark(group_.get(), FAN_MARK_ADD | FAN_MARK_MOUNT, events, root_.get(),
-                             path.c_str()) == 0
-                   ? 0
-                   : errno;
-      }));
-    }
-    // Any other error means that the frame's user cannot reach that mount either.
-    const auto limit = std::chrono::steady_clock::now() + patience_with_mounts;
-    for (std::future<int>& mark : marks) {
-      const int error = mark.wait_until(limit) == std::future_status::ready ? mark.get() : 0;
-      if (error == ENOSPC || error == ENOMEM || error == EINVAL) give_up(keeper_, "watch its files", error);
-    }
+        shared_(rules_.mounts, /*tmpdir=*/"", versions_,
+                [this](std::string objection) { refuse(std::move(objection)); }),
+        comparisons_(keeper_, rules_.places),
+        written_(keeper_, shared_, rules_.places),
+        tracer_({.rule = std::bind_front(&FileWatch::rule, this),
+                 .on_signal_from_outside = [this] { shared_.begin_epoch(); },
+                 .next_review = std::bind_front(&WrittenFiles::next_review, &written_),
+                 .review = std::bind_front(&WrittenFiles::review, &written_)}) {
+    shared_.covered = start.setting.covered;
   }
 
-  void serve() {
-    for (bool is_over = false; !is_over;) {
-      std::array<pollfd, 3> watched{
-          {{keeper_.get(), POLLIN}, {mountinfo_.get(), POLLPRI}, {group_.get(), POLLIN}}};
-      poll(watched.data(), watched.size(), -1);
-      is_over = watched[0].revents != 0;
-      if (watched[1].revents != 0 && !is_over) mark_mounts();
-      while (take_event()) {
-      }
-    }
+  // Other threads may still be waiting for a file server, so nothing is destroyed.
+  [[noreturn]] void serve(pid_t command, const os::Fd& socket) {
+    if (!tracer_.seize(command)) keeper_.give_up("trace it, which takes a daemon that is root", errno);
+    os::send_parcel(socket.get(), {"go"});
+    tracer_.run();
+    written_.flush_all();
+    _exit(0);
   }
 
  private:
-  struct Written {
-    int openings = 0;
-    std::optional<SharedFile> claim;
-  };
-
-  // A folder's opening waits for the events before it. Their files are then closed again, so that NFS leaves
-  // no hidden names in a folder that is being removed.
-  std::uint64_t events_on(const mounts::Mount& mount, const mounts::Verdict& verdict) const {
-    if (mount.type == "autofs" || mounts::is_kernels(mount.path)) return 0;
-    if (verdict.coherence == Coherence::local)
-      return rules_.places && likeness::is_compared(mount.path, *rules_.places) ? FAN_OPEN_PERM | FAN_ONDIR
-                                                                                : 0;
-    return rules_.mounts.is_unchanging(mount.path) ? 0 : FAN_OPEN_PERM | FAN_CLOSE_WRITE | FAN_ONDIR;
+  std::optional<Ruling> rule(pid_t thread, const Registers& call, Haste haste) {
+    if (const native::PathCall* known = native::find_path_call(call.call()))
+      return rule_on_paths(thread, call, *known, haste);
+    const int fd = call.int_arg(0), command = call.int_arg(1);
+    switch (call.call()) {
+      case SYS_mmap:
+        if ((call.arg(3) & (MAP_SHARED | MAP_ANONYMOUS)) != MAP_SHARED) return Ruling();
+        return written_.note(thread, call.int_arg(4), Use::mapped, haste) ? std::optional(Ruling())
+                                                                          : std::nullopt;
+      case SYS_flock: return (command & LOCK_UN) != 0 ? Ruling() : after_lock(thread, fd);
+      case SYS_fcntl:
+        if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return Ruling();
+        if (command != F_SETFL) return after_lock(thread, fd);
+        return Ruling{
+            .after = [=, this](long, Haste now) { return written_.note(thread, fd, Use::opened, now); }};
+      default: return Ruling();
+    }
   }
 
-  // The kernel drops an event whose file cannot be opened, as when it has been removed.
-  bool take_event() {
-    fanotify_event_metadata event{};
-    if (read(group_.get(), &event, sizeof event) != sizeof event) return errno != EAGAIN;
-    if ((event.mask & FAN_OPEN_PERM) == 0) {
-      on_closed(os::Fd(event.fd));
+  std::optional<Ruling> rule_on_paths(pid_t thread, const Registers& call, const native::PathCall& known,
+                                      Haste haste) {
+    const std::optional<open_how> how = opening_of(thread, call);
+    Reached last;
+    for (const native::PathArgument& given : known.paths()) {
+      std::string path =
+          native::calls::string_read_by(std::bind_front(native::read_memory, thread), call.arg(given.path));
+      if (path.empty() && given.aim != files::Route::Aim::run) continue;
+      const files::Route route = native::route_in(call, thread, given, std::move(path), how);
+      const std::optional<int> error = check(route, native::kind_of_use(call, route, how), last, haste);
+      if (!error) return std::nullopt;
+      if (*error != 0) return Ruling{*error};
+    }
+    if (removes_name(call) && !written_.let_go({last.device, last.inode, last.type}, haste))
+      return std::nullopt;
+    if (makes_name(call) && rules_.places.ties_maker(last.path)) {
+      return Ruling{.after = [this, path = last.path](long result, Haste now) {
+        return result != 0 || tell_of_made(path, now);
+      }};
+    }
+    // Another thread may change the flags of openat2 until the kernel has read them.
+    if (!how || !(call.call() == SYS_openat2 || ties::may_change_file(static_cast<int>(how->flags)) ||
+                  (last.is_cached && last.type == S_IFREG)))
+      return Ruling();
+    return Ruling{.after = [this, thread, flags = static_cast<int>(how->flags), last](long fd, Haste now) {
+      return fd < 0 || on_opened(thread, static_cast<int>(fd), flags, last, now);
+    }};
+  }
+
+  // Gives the error with which the call is to fail, or 0.
+  std::optional<int> check(const files::Route& route, Kind kind, Reached& reached, Haste haste) {
+    OrErrno<Reached> found =
+        haste == Haste::at_once ? files::walk_at_once(shared_, route) : files::walk(shared_, route);
+    if (!found && haste == Haste::at_once) return std::nullopt;
+    if (!found && found.error() == only_at_home)
+      refuse(fmt::format(
+          "it used {}, which is in a local place, away from the machine where its job was submitted",
+          route.path));
+    if (!found)
+      return found.error() == only_at_home || found.error() == refused_mount ? EPERM : found.error();
+    reached = std::move(*found);
+    return rules_.is_compared ? comparisons_.compare(route, reached, kind, haste) : 0;
+  }
+
+  bool on_opened(pid_t thread, int fd, int flags, const Reached& reached, Haste haste) {
+    if (reached.is_cached && !drop_stale_pages(thread, fd, haste)) return false;
+    if (rules_.places.ties_opener(reached.path, flags, reached.type == 0 ? S_IFREG : reached.type) &&
+        !tell_of_made(reached.path, haste))
+      return false;
+    return written_.note(thread, fd, (flags & O_EXCL) != 0 ? Use::made : Use::opened, haste);
+  }
+
+  // The opening itself has fetched the attributes that tell whether this is needed.
+  bool drop_stale_pages(pid_t thread, int fd, Haste haste) {
+    const std::string link = procfs::path(thread, fmt::format("fd/{}", fd));
+    if (!shared_.may_have_stale_pages(AT_FDCWD, link.c_str())) return true;
+    if (haste == Haste::at_once) return false;
+    const os::Fd file(open(link.c_str(), O_PATH));
+    must_have_refreshed(shared_.drop_stale_pages(file.get()));
+    return true;
+  }
+
+  // Another machine may have changed any file under a shared file's lock.
+  Ruling after_lock(pid_t thread, int fd) {
+    const OrErrno<mounts::Verdict> verdict = shared_.verdict_behind(thread, fd);
+    if (!verdict || verdict->coherence == mounts::Coherence::local) return {};
+    return {.after = [this, thread](long result, Haste haste) {
+      if (result != 0) return true;
+      if (haste == Haste::at_once) return false;
+      shared_.begin_epoch();
+      for (const int open_fd : procfs::numbers_in(thread, "fd")) {
+        const os::Fd file(open(procfs::path(thread, fmt::format("fd/{}", open_fd)).c_str(), O_PATH));
+        must_have_refreshed(shared_.refresh_open_file(file.get()));
+      }
       return true;
-    }
-    const bool is_allowed = may_open(os::Fd(event.fd), event.pid);
-    const fanotify_response answer{event.fd, is_allowed ? FAN_ALLOW : std::uint32_t{FAN_DENY}};
-    std::ignore = write(group_.get(), &answer, sizeof answer);
-    return true;
+    }};
   }
 
-  // The kernel may merge two such events, and the file then stays claimed until the frame ends.
-  void on_closed(const os::Fd& file) {
-    const struct statx found = status_of(file);
-    if (S_ISREG(found.stx_mode) && fdatasync(file.get()) != 0 && errno != ESTALE)
-      give_up(keeper_, fmt::format("send what it wrote to {}", path_of(file)), errno);
-    const auto written = written_.find({found.stx_mnt_id, found.stx_ino});
-    if (written == written_.end() || --written->second.openings > 0) return;
-    if (written_.extract(written).mapped().claim) tell_claims();
+  void must_have_refreshed(const OrErrno<void>& outcome) const {
+    if (!outcome) keeper_.give_up("refresh a file that it has open", outcome.error());
   }
 
-  bool may_open(const os::Fd& file, pid_t thread) {
-    const struct statx found = status_of(file);
-    const auto verdict = verdicts_.find(found.stx_mnt_id);
-    if (verdict == verdicts_.end()) return true;
-    if (verdict->second.coherence == Coherence::local) return may_open_own(file, found.stx_mode, thread);
-    if (!S_ISREG(found.stx_mode)) return true;
-    const std::string path = path_of(file);
-    if (verdict->second.coherence == Coherence::refused)
-      return rules_.mounts.is_unchanging(path) || ask(Question::Use::refused, verdict->second.objection);
-    const std::optional<int> seen = flags_of_open(thread);
-    const int flags = seen ? *seen : worst_flags_on(file);
-    if ((flags & O_ACCMODE) == O_RDONLY) return true;
-    Written& written = written_[{found.stx_mnt_id, found.stx_ino}];
-    // The kernel keeps the error of an earlier run's discarded writes for the next to sync the file.
-    if (++written.openings == 1) fdatasync(file.get());
-    if (written.claim || !is_at_risk(flags, path)) return true;
-    const LogName name = files::name_log(path, found.stx_ino, files::identity_of_file(file.get()));
-    written.claim = {name.inode, name.mount, name.birth, path, (flags & O_APPEND) != 0};
-    tell_claims();
-    const bool is_ours = ask(Question::Use::write_shared, "");
-    status_of(file, AT_STATX_FORCE_SYNC);  // Another machine may have appended meanwhile.
-    return is_ours;
+  bool tell_of_made(const std::string& path, Haste haste) {
+    if (haste == Haste::may_wait) keeper_.ask({.use = Question::Use::made, .text = path});
+    return haste == Haste::may_wait;
   }
 
-  // Nothing shows a look for a name that is missing. So the names are compared in each folder that the frame
-  // lists, and in those above what it opens, but for such as /opt, which hold unrelated things.
-  bool may_open_own(const os::Fd& file, std::uint16_t mode, pid_t thread) {
-    fanotify_mark(group_.get(), FAN_MARK_ADD | FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY,
-                  FAN_OPEN_PERM | (S_ISDIR(mode) ? FAN_ONDIR : 0), file.get(), nullptr);
-    const std::string path = path_of(file);
-    if (!likeness::is_compared(path, *rules_.places)) return true;
-    if (S_ISDIR(mode) && !has_models_names(path)) return false;
-    if (S_ISREG(mode) && ties::may_change_file(flags_of_open(thread).value_or(O_RDONLY))) return true;
-    if (S_ISREG(mode) && !ask(Question::Use::read_own, path)) return false;
-    for (auto folder = ties::folder_of(path); !ties::folder_of(folder).empty();
-         folder = ties::folder_of(folder)) {
-      if (!has_models_names(std::string(folder))) return false;
-    }
-    return true;
-  }
-
-  bool has_models_names(const std::string& folder) {
-    return !likeness::is_listing_compared(folder) || !listed_.insert(folder).second ||
-           ask(Question::Use::list_own, folder);
-  }
-
-  void tell_claims() {
-    std::vector<SharedFile> claims;
-    for (const auto& [file, written] : written_) {
-      if (written.claim) claims.push_back(*written.claim);
-    }
-    if (stored::write(Report{.shared_files = claims}).size() > most_claims_bytes)
-      give_up(keeper_, "keep so many shared files for it", EMFILE);
-    tell(keeper_, claims);
-  }
-
-  bool ask(Question::Use use, std::string text) {
-    tell(keeper_, Question{++questions_, use, std::move(text)});
-    return decode<bool>(os::receive_parcel(keeper_.get()).bytes).value_or(false);
-  }
+  void refuse(std::string why) { keeper_.ask({.use = Question::Use::refused, .text = std::move(why)}); }
 
   const FileRules& rules_;
-  os::Fd keeper_, group_, root_, mountinfo_;
-  std::map<std::uint64_t, mounts::Verdict> verdicts_;                   // By mount.
-  std::map<std::pair<std::uint64_t, std::uint64_t>, Written> written_;  // By mount and inode.
-  std::set<std::string> listed_;
-  std::uint64_t questions_ = 0;
+  KeeperLine keeper_;
+  std::array<std::atomic<std::uint64_t>, versions_known> versions_{};
+  files::SharedPaths shared_;
+  Comparisons comparisons_;
+  WrittenFiles written_;
+  Tracer tracer_;
 };
 
-}  // namespace
-
-// Each event opens its file again, and a server may give root's rights to nobody.
-void watch_files(const Start& start, os::Fd keeper, os::Fd init) {
-  os::close_all_but({keeper.get(), init.get()});
-  die_with_keeper(keeper);
-  prctl(PR_SET_NAME, "vpd-frame-files");
-  const os::Fd self(open("/proc/self", O_PATH));
-  os::Fd group(fanotify_init(
-      FAN_CLASS_CONTENT | FAN_NONBLOCK | FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS | FAN_REPORT_TID,
-      O_RDONLY | O_NONBLOCK));
-  if (!group) give_up(keeper, "watch its files, which takes a daemon that is root", errno);
-  const os::Parcel view = os::receive_parcel(init.get());
-  if (view.descriptors.empty()) _exit(0);
-  if (setns(view.descriptors.front().get(), CLONE_NEWNS) != 0) give_up(keeper, "watch its files", errno);
-  // We go on in a copy that has the machine's /proc, since the frame's does not show us.
-  os::Fd root(open("/", O_PATH)), mountinfo(openat(self.get(), "mountinfo", O_RDONLY));
-  if (unshare(CLONE_NEWNS) != 0 || umount2("/proc", MNT_DETACH) != 0)
-    give_up(keeper, "watch its files", errno);
-  files::know_markers(start.files->mounts.markers);
-  const Job& job = start.setting.job;
+// A file server may give root's rights to nobody. But only root may look at the descriptors of a process that
+// has forbidden core dumps.
+bool act_for(const Job& job) {
   syscall(SYS_setgroups, job.groups.size(), job.groups.data());
   setfsgid(job.gid);
   setfsuid(static_cast<uid_t>(job.uid));
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  if (syscall(SYS_capget, &header, sets.data()) != 0) return false;
+  sets[0].effective |= sets[0].permitted & (CAP_TO_MASK(CAP_DAC_READ_SEARCH) | CAP_TO_MASK(CAP_DAC_OVERRIDE));
+  return syscall(SYS_capset, &header, sets.data()) == 0;
+}
+
+}  // namespace
+
+bool be_watched(const os::Fd& watch) {
+  const os::Fd view(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)),
+      self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  return os::send_parcel(watch.get(), "here", std::array{view.get(), self.get()}) &&
+         !os::receive_parcel(watch.get()).bytes.empty();
+}
+
+void watch_files(const Start& start, os::Fd keeper, os::Fd command) {
+  os::close_all_but({keeper.get(), command.get()});
   die_with_keeper(keeper);
-  FileWatch watch(*start.files, std::move(keeper), std::move(group), std::move(root), std::move(mountinfo));
-  watch.mark_mounts();
-  os::send_parcel(init.get(), {"go"});
-  watch.serve();
-  _exit(0);
+  prctl(PR_SET_NAME, "vpd-frame-files");
+  const os::Parcel greeting = os::receive_parcel(command.get());
+  if (greeting.descriptors.size() != 2) _exit(0);
+  const auto pid = static_cast<pid_t>(procfs::field(
+      procfs::read(procfs::self, fmt::format("fdinfo/{}", greeting.descriptors[1].get())), "Pid:"));
+  // We go on in a copy of its mounts that has the machine's /proc, since the frame's does not show us.
+  if (setns(greeting.descriptors[0].get(), CLONE_NEWNS) != 0 || unshare(CLONE_NEWNS) != 0 ||
+      umount2("/proc", MNT_DETACH) != 0 || !act_for(start.setting.job))
+    give_up(keeper, "watch its files", errno);
+  die_with_keeper(keeper);
+  if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
+    files.rlim_cur = files.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &files);
+  }
+  files::know_markers(start.files->mounts.markers);
+  FileWatch(start, std::move(keeper)).serve(pid, command);
 }
 
 }  // namespace vproc::keeper

@@ -1,6 +1,6 @@
-// On a farm of several machines, a child of the keeper's watches the frame's own copies of the mounts, by
-// fanotify. It holds up each opening that the daemon must judge, and flushes each shared file that the frame
-// has written, since the last bytes of a mapped one would stay in this machine's cache.
+// On a farm of several machines, a child of the keeper's traces the frame, and holds it at each call on a
+// path. It gives those calls the guards that an agent gives other programs', by the same walk and the same
+// rules.
 #pragma once
 
 #include "keeper/start.h"
@@ -8,8 +8,12 @@
 
 namespace vproc::keeper {
 
-// It sends `keeper` ChildsNews, and takes a bool for each Question. It ends, after its last flush, when that
-// socket is shut. See run_frame for `init`.
-[[noreturn]] void watch_files(const Start& start, os::Fd keeper, os::Fd init);
+// It sends `keeper` ChildsNews, and takes an Answer for each Question. It ends after the frame, and after its
+// last flush.
+[[noreturn]] void watch_files(const Start& start, os::Fd keeper, os::Fd command);
+
+// For the frame's command, while it is still root, with the other end of that socket. It waits until it is
+// traced. False if it cannot be.
+bool be_watched(const os::Fd& watch);
 
 }  // namespace vproc::keeper

@@ -14,11 +14,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <bit>
 #include <csignal>
 #include <thread>
 
 #include "base/errnos.h"
+#include "keeper/file_watch.h"
 #include "keeper/meter.h"
+#include "keeper/traps.h"
 #include "os/pointers_to.h"
 #include "spawner/become.h"
 #include "spawner/job_view.h"
@@ -32,6 +35,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration meter_period = 250ms;
 constexpr Duration remains_period = 50ms;
 constexpr Duration remains_grace = 2s;
+constexpr Duration patience_with_signal = 500ms;
 
 [[noreturn]] void cannot_run(std::string_view what, int error) {
   fmt::print(stderr, "need: {}: {}\n", what, describe_errno(error));
@@ -49,20 +53,26 @@ void take_signals(const Command& command) {
 }
 
 // Its signals are as it is to have them before `ready` is closed.
-[[noreturn]] void execute(const Start& start, char* title, const Outputs& outputs, os::Fd ready) {
+[[noreturn]] void execute(const Start& start, char* title, const Outputs& outputs, os::Fd ready,
+                          os::Fd watch) {
   const Command& command = start.command;
   setsid();
+  if (watch && !be_watched(watch)) _exit(126);  // The watch has said why.
   spawner::take_limits(start.setting);
   const int refusal = spawner::become(start.setting.job, title, "need");
   take_signals(command);
   ready = os::Fd();
-  dup2(open(_PATH_DEVNULL, command.is_input_withheld ? O_WRONLY : O_RDONLY), STDIN_FILENO);
+  // A socket with no peer can neither be read nor be opened anew, as /dev/stdin.
+  dup2(command.is_input_withheld ? socket(AF_UNIX, SOCK_SEQPACKET, 0) : open(_PATH_DEVNULL, O_RDONLY),
+       STDIN_FILENO);
   dup2(outputs[0].get(), STDOUT_FILENO);
   dup2(outputs.at(command.has_one_output ? 0 : 1).get(), STDERR_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, 0);
-  prctl(PR_SET_DUMPABLE, 1);  // So that the watch can tell that its call is execve.
   if (refusal != 0) cannot_run(command.path, refusal);
   if (command.niceness > getpriority(PRIO_PROCESS, 0)) setpriority(PRIO_PROCESS, 0, command.niceness);
+  if (const long error = command.scheduling.apply(); error < 0)
+    cannot_run("its scheduling, processors or personality", static_cast<int>(-error));
+  if (start.files && !add_traps()) cannot_run("its seccomp filter", errno);
   if (chdir(command.directory.c_str()) != 0) cannot_run(command.directory, errno);
   umask(command.umask);
 
@@ -83,14 +93,15 @@ void take_signals(const Command& command) {
   cannot_run(command.path, errno);
 }
 
-// Gives the locks that the frame must keep.
+// Gives the locks that the frame must keep. A mount that the kernel makes as the frame enters it must reach
+// the machine's namespace, where the warden looks.
 std::vector<os::Fd> enter_view(const agent::StartAgent& setting, const os::Fd& keeper) {
   const os::Fd farm_tmp(tmp_fd);
   OrErrno<std::vector<os::Fd>> locks;
   if (!setting.cluster.empty())
     locks = spawner::enter_job_view(farm_tmp.get(), setting.cluster, setting.job.id, setting.covered);
   if (!locks) give_up(keeper, "give it its job's mounts", locks.error());
-  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/proc", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
       mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr) != 0)
     give_up(keeper, "give it a /proc of its own", errno);
   return std::move(*locks);
@@ -128,20 +139,33 @@ bool has_work_left(pid_t command, int status) {
                                             [command](pid_t process) { return getsid(process) == command; });
 }
 
+// A fatal signal ends an untraced process even while it waits for a file server, but only SIGKILL so ends a
+// traced one. Gives the signal that the command has thus died of, or 0.
+int kill_those_held_up(pid_t command) {
+  int commands = 0;
+  for (const pid_t process : frames_processes()) {
+    const SignalMask fatal = pending_fatal_signals(process);
+    if (fatal != 0 && kill(process, SIGKILL) == 0 && process == command)
+      commands = std::countr_zero(fatal) + 1;
+  }
+  return commands;
+}
+
 // Gives the command's status, once every process has ended.
-int tend(pid_t command, const os::Fd& keeper) {
+int tend(pid_t command, const os::Fd& keeper, bool is_traced) {
   sigset_t children;
   sigemptyset(&children);
   sigaddset(&children, SIGCHLD);
   const os::Fd ends(signalfd(-1, &children, SFD_NONBLOCK));
   std::optional<int> status;
-  std::optional<Clock::time_point> grace_ends;
+  std::optional<Clock::time_point> grace_ends, signals_due;
+  int killed_for = 0;
   for (;;) {
     for (signalfd_siginfo taken{}; read(ends.get(), &taken, sizeof taken) > 0;) {
     }
     pid_t ended = 0;
     for (int how = 0; (ended = waitpid(-1, &how, WNOHANG | __WALL)) > 0;) {
-      if (ended == command && !status) status = how;
+      if (ended == command && !status) status = how == SIGKILL && killed_for != 0 ? killed_for : how;
     }
     if (ended < 0) return status.value_or(SIGKILL);
     if (status && !grace_ends && !has_work_left(command, *status)) {
@@ -150,11 +174,16 @@ int tend(pid_t command, const os::Fd& keeper) {
       kill(-1, SIGCONT);
     }
     if (grace_ends && Clock::now() >= *grace_ends) kill(-1, SIGKILL);
+    if (signals_due && Clock::now() >= *signals_due) {
+      signals_due.reset();
+      killed_for = std::max(killed_for, kill_those_held_up(command));
+    }
     std::array<pollfd, 2> watched{{{keeper.get(), POLLIN}, {ends.get(), POLLIN}}};
-    poll(watched.data(), watched.size(), status ? static_cast<int>(remains_period / 1ms) : -1);
+    poll(watched.data(), watched.size(), status || signals_due ? static_cast<int>(remains_period / 1ms) : -1);
     if (watched[0].revents == 0) continue;
     const auto sent = decode<Signal>(os::receive_parcel(keeper.get()).bytes);
     if (!sent) _exit(1);
+    if (is_traced && !signals_due) signals_due = Clock::now() + patience_with_signal;
     pass_on(status ? Signal{sent->number, Signal::Reach::all, sent->ends_the_deaf} : *sent, command);
   }
 }
@@ -182,18 +211,13 @@ void run_frame(const Start& start, char* title, os::Fd keeper, os::Fd watch, Out
   prctl(PR_SET_NAME, "vpd-frame-init");
   if (os::receive_parcel(keeper.get()).bytes.empty()) _exit(1);
   const std::vector<os::Fd> locks = enter_view(start.setting, keeper);
-  if (watch) {
-    const os::Fd view(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
-    const int sent = view.get();
-    os::send_parcel(watch.get(), "view", {&sent, 1});
-    if (os::receive_parcel(watch.get()).bytes.empty()) give_up(keeper, "watch its files", ECHILD);
-  }
 
   auto [ready, commands_end] = os::socket_pair(SOCK_SEQPACKET);
   const pid_t command = ready ? fork() : -1;
   if (command < 0) give_up(keeper, "start it", errno);
-  if (command == 0) execute(start, title, outputs, std::move(commands_end));
+  if (command == 0) execute(start, title, outputs, std::move(commands_end), std::move(watch));
   outputs = {};
+  watch = os::Fd();
   commands_end = os::Fd();
   os::receive_parcel(ready.get());
 
@@ -204,7 +228,7 @@ void run_frame(const Start& start, char* title, os::Fd keeper, os::Fd watch, Out
       look_for_unlicensed(start.unlicensed, keeper);
     }
   }).detach();
-  const int status = tend(command, keeper);
+  const int status = tend(command, keeper, start.files.has_value());
   tell(keeper, measure_frame(0));
   tell(keeper, End{status});
   _exit(0);

@@ -12,7 +12,7 @@ namespace vproc::keeper {
 using Outputs = std::array<os::Fd, 2>;  // Pipes for stdout, and for stderr unless that is the same.
 
 // It takes each Signal from `keeper`, after a first that only lets it begin, and sends ChildsNews. If there
-// is a `watch`, that is sent the frame's mount namespace, and answers when the command may start.
+// is a `watch`, the command starts under it.
 [[noreturn]] void run_frame(const Start& start, char* title, os::Fd keeper, os::Fd watch, Outputs outputs);
 
 // For either child of the keeper's, once it has changed its IDs for the last time.

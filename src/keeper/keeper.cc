@@ -145,7 +145,7 @@ class Keeper {
     if (is_to_end_ || is_killed_) {
       kill_frame();
     } else if (is_running_) {
-      if (!was_running) spawner::thaw();
+      if (!was_running) thaw();
       tell_init();
     } else if (was_running || now >= next_freeze_ || (init_.pid != 0 && spawner::was_continued(init_.pid))) {
       freeze();
@@ -165,12 +165,19 @@ class Keeper {
     }
   }
 
+  // A process that the watch traces is stopped as any other is.
+  static void thaw() {
+    for (const pid_t child : spawner::children_of(getpid())) {
+      for (const pid_t process : spawner::family_of(child)) kill(process, SIGCONT);
+    }
+  }
+
   void kill_frame() {
     if (init_.pid != 0) {
       for (const pid_t process : spawner::family_of(init_.pid)) kill(process, SIGKILL);
     }
     if (watch_.pid != 0) kill(watch_.pid, SIGCONT);
-    if (question_) answer_watch(false);
+    if (question_) answer_watch({.error = EPERM});
   }
 
   void release_lifeline() {
@@ -183,9 +190,9 @@ class Keeper {
       for_init_.pop_front();
   }
 
-  void answer_watch(bool may_open) {
+  void answer_watch(const Answer& answer) {
     question_.reset();
-    os::send_parcel(watch_.socket.get(), {encode(may_open)});
+    os::send_parcel(watch_.socket.get(), {encode(answer)});
   }
 
   void report() {
@@ -199,7 +206,8 @@ class Keeper {
                   .keeper = getpid(),
                   .signals = sent_signals_};
     if (!has_greeted_) report.booking = booking_;
-    report.shared_files = shared_files_;
+    report.shared_files = shared_files_.claimed;
+    report.mapped_files = shared_files_.mapped;
     if (!has_sent_output_) report.output = output_;
     if (has_ended) report.end = End{wait_status_.value_or(SIGKILL), trouble_};
     if (!os::send_parcel(connection_.get(), {stored::write(report)})) return;
@@ -215,7 +223,7 @@ class Keeper {
     std::array<pollfd, 7> watched{
         {{connection_.get(), static_cast<short>(POLLIN | (is_report_due_ ? POLLOUT : 0))},
          {connection_ ? -1 : door_.get(), POLLIN},
-         {init_.socket.get(), POLLIN},
+         {init_.socket.get(), static_cast<short>(POLLIN | (is_running_ && !for_init_.empty() ? POLLOUT : 0))},
          {watch_.socket.get(), POLLIN},
          {signals_.get(), POLLIN},
          {output(0), POLLIN},
@@ -223,7 +231,7 @@ class Keeper {
     poll(watched.data(), watched.size(), static_cast<int>((longest + 999us) / 1ms));
     if ((watched[0].revents & ~POLLOUT) != 0) take_order();
     if (watched[1].revents != 0) take_daemon();
-    if (watched[2].revents != 0) hear(init_);
+    if ((watched[2].revents & ~POLLOUT) != 0) hear(init_);
     if (watched[3].revents != 0) hear(watch_);
     reap();
     // They take turns, so that a flood on one holds the other up for only one piece.
@@ -262,7 +270,7 @@ class Keeper {
       sent_signals_ |= bit_of(signal.number);
     }
     if (output_ && order_.output_taken == output_->number) output_.reset();
-    if (question_ && order_.question_answered == question_->number) answer_watch(true);
+    if (question_ && order_.question_answered == question_->number) answer_watch(order_.answer);
     if (order_.is_stdout_closed) outputs_[0] = os::Fd();
     if (order_.is_stderr_closed) outputs_[1] = os::Fd();
   }
@@ -274,7 +282,7 @@ class Keeper {
       child.socket = os::Fd();
     } else if (const auto* reading = std::get_if<Reading>(&*news)) {
       reading_ = *reading;
-    } else if (auto* files = std::get_if<std::vector<SharedFile>>(&*news)) {
+    } else if (auto* files = std::get_if<SharedFiles>(&*news)) {
       shared_files_ = std::move(*files);
     } else if (auto* question = std::get_if<Question>(&*news)) {
       question_ = std::move(*question);
@@ -338,7 +346,7 @@ class Keeper {
   std::optional<Output> output_;
   std::uint64_t outputs_sent_ = 0;
   std::optional<Question> question_;
-  std::vector<SharedFile> shared_files_;
+  SharedFiles shared_files_;
   Reading reading_;
   std::optional<int> wait_status_;
   std::string trouble_;

@@ -1,24 +1,28 @@
 #include "keeper/keepers.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/wait_group.h"
 #include "keeper/doors.h"
 #include "keeper/kept_frame.h"
 #include "mounts/cache_time.h"
 #include "os/self.h"
 #include "room/default_needs.h"
 #include "room/kept_holds.h"
+#include "spawner/become.h"
 #include "spawner/keepers_roll.h"
 
 namespace vproc::keeper {
 namespace {
 
 constexpr Duration patience_with_greetings = 1s;
+constexpr Duration reports_period = 10ms;  // Nothing announces that an exit has been acknowledged.
 
 os::Fd open_folder(const std::filesystem::path& path) {
   return os::Fd(open(path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
@@ -45,7 +49,12 @@ room::KeptHolds::Found as_found(const Report& report) {
 
 Keepers::Keepers(boost::asio::io_context& loop, Node& node, Streams& streams, likeness::Likeness& likeness,
                  Machine machine)
-    : loop_(loop), node_(node), streams_(streams), likeness_(likeness), machine_(std::move(machine)) {
+    : loop_(loop),
+      node_(node),
+      streams_(streams),
+      likeness_(likeness),
+      machine_(std::move(machine)),
+      reports_timer_(node.timers(), [this] { review_reports(); }) {
   node.room().kept_holds().end = [this](HoldId hold) {
     const auto found = unattended_.find(hold);
     if (found == unattended_.end()) return;
@@ -95,15 +104,15 @@ OrErrno<std::unique_ptr<Link>> Keepers::start_keeper(const Vproc& attempt, Comma
                hold.demand.need.counts, hold.devices, hold.demand.allows_eviction, job.attempt,
                room::KeptHolds::claimant_of(attempt).receipts,
                Kernel::tenancy_of(attempt)->leases.front().terms.keeping->patience}};
+  // Since Linux 6.14 the frame's PID namespace has a pid_max of its own.
+  start.setting.most_processes = spawner::process_limit_of(start.setting);
   std::set<std::string> held;
   for (const auto& [name, count] : hold.demand.need.counts) held.insert(name);
   for (const auto& [program, options] : job.needs) {
     if (room::options_to_ask(options, &held)) start.unlicensed.push_back(program);
   }
-  if (machine_.places) {
-    start.files = {machine_.mounts_for(job)};
-    if (!likeness_.comparer().is_beyond_doubt(job)) start.files->places = machine_.places;
-  }
+  if (machine_.places)
+    start.files = {machine_.mounts_for(job), *machine_.places, !likeness_.comparer().is_beyond_doubt(job)};
 
   std::error_code ignored;
   std::filesystem::create_directories(machine_.doors.parent_path(), ignored);
@@ -139,7 +148,61 @@ void Keepers::review_unattended(HoldId hold) {
   const Link& link = *unattended_.at(hold);
   if (!link.is_lost() && !(link.order.is_to_end && link.is_over())) return;
   unattended_.erase(hold);
+  unreported_.erase(hold);
   node_.room().kept_holds().on_ended(hold);
+  const auto ended = ending_.extract(hold);
+  if (!ended) return;
+  for (const std::function<void()>& done : ended.mapped().flushes) node_.submit(lifetime_.guard(done));
+}
+
+void Keepers::note_ending(HoldId hold, JobId job) { ending_.try_emplace(hold, Ending{job}); }
+
+bool Keepers::flush(const Flush& others, JobId job, std::function<void()> done) {
+  const auto is_jobs = [job](const auto& entry) { return entry.second.job == job; };
+  if (std::ranges::none_of(ending_, is_jobs)) return others(job, std::move(done));
+  const WaitGroup all(std::move(done));
+  for (auto& entry : ending_) {
+    if (is_jobs(entry)) entry.second.flushes.emplace_back(all.add());
+  }
+  if (const auto step = all.add(); !others(job, step)) step();
+  all.close();
+  return true;
+}
+
+// If this node died before the need's had the status, the next attempt would find it with the keeper.
+void Keepers::end_once_reported(HoldId hold, Pid attempt) {
+  if (!unattended_.contains(hold)) return;
+  unreported_[hold] = attempt;
+  reports_timer_.set_within(reports_period);
+}
+
+void Keepers::review_reports() {
+  for (const auto& [hold, attempt] : std::map(unreported_)) {
+    if (node_.kernel().find(attempt) != nullptr || node_.kernel().is_reporting_exit(attempt)) continue;
+    Link& link = *unattended_.at(hold);
+    link.order.is_to_end = true;
+    link.send();
+    review_unattended(hold);
+  }
+  if (!unreported_.empty()) reports_timer_.set(reports_period);
+}
+
+balance::DrainProgress Keepers::drain_progress() const {
+  balance::DrainProgress progress;
+  for (const HoldId hold : node_.room().kept_holds().frozen()) {
+    if (node_.room().kept_holds().is_unclaimed(hold))
+      return {.waiting_for = "kept frames to be claimed or ended"};
+    progress.stuck.push_back(fmt::format("a kept frame of job {}, which is frozen until its need goes on",
+                                         node_.room().holds().find(hold)->demand.job.number));
+  }
+  // As for any killed program, unsent writes keep no drain waiting: the warden and KilledWrites see to those.
+  const auto is_ending = [this](const auto& entry) {
+    return entry.second->order.is_to_end && node_.room().holds().find(entry.first) != nullptr;
+  };
+  const bool will_be_evicted = !progress.stuck.empty() && node_.balance().deadline().is_set();
+  if (will_be_evicted || !unreported_.empty() || std::ranges::any_of(unattended_, is_ending))
+    progress.waiting_for = "kept frames to end";
+  return progress;
 }
 
 Duration Keepers::cache_time() {
@@ -166,6 +229,7 @@ void Keepers::renew_lease(Duration end) {
 
 void Keepers::set_all_aside() {
   is_stopping_ = true;
+  node_.room().kept_holds().leave_all_to_next_life();
   attend_all();
 }
 
@@ -176,7 +240,9 @@ void Keepers::attend_all() {
 std::optional<std::vector<pid_t>> Keepers::claimed() const {
   std::vector<pid_t> keepers;
   for (const auto& [hold, link] : unattended_) {
-    if (link->order.is_to_end || node_.room().kept_holds().is_left_to_heir(hold)) continue;
+    if (link->order.is_to_end || unreported_.contains(hold) ||
+        node_.room().kept_holds().is_left_to_heir(hold))
+      continue;
     if (!node_.room().kept_holds().is_claimed(hold)) return std::nullopt;
     // Others may have appended meanwhile, and its unsent lines would land on theirs.
     if (std::ranges::none_of(link->report().shared_files, &SharedFile::is_log))

@@ -42,6 +42,12 @@ class Keepers final : public KeptLauncher {
   // The daemon is stopping, and may start again. Each frame that would then be awaited loses its attempt.
   void set_all_aside();
 
+  // As room::Flushes::Hooks has it. This waits for the job's killed frames to have sent their writes, and for
+  // `others`.
+  using Flush = std::function<bool(JobId job, std::function<void()> done)>;
+  bool flush(const Flush& others, JobId job, std::function<void()> done);
+  balance::DrainProgress drain_progress() const;
+
   bool has_any() const { return !attended_.empty() || !unattended_.empty(); }
   std::map<pid_t, JobId> jobs() const;  // By keeper.
   Duration longest_patience() const;    // For which any of them would await the node's next life.
@@ -58,6 +64,9 @@ class Keepers final : public KeptLauncher {
   std::unique_ptr<Link> take_unattended(HoldId hold);  // Null if that frame cannot go on.
   void add_unattended(HoldId hold, std::unique_ptr<Link> link);
   void review_unattended(HoldId hold);
+  void note_ending(HoldId hold, JobId job);  // It has been killed, and is not over.
+  void end_once_reported(HoldId hold, Pid attempt);
+  void review_reports();
   void attend_all();
 
   boost::asio::io_context& loop_;
@@ -70,6 +79,13 @@ class Keepers final : public KeptLauncher {
   bool is_stopping_ = false;
   std::set<KeptFrame*> attended_;
   std::map<HoldId, std::unique_ptr<Link>> unattended_;
+  struct Ending {
+    JobId job;
+    std::vector<std::function<void()>> flushes;
+  };
+  std::map<HoldId, Ending> ending_;
+  std::map<HoldId, Pid> unreported_;  // Frames that have finished, and their attempts.
+  Timer reports_timer_;
   os::MountChanges mount_changes_;
   Duration cache_time_{};
   Lifetime lifetime_;

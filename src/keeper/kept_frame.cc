@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include "base/invariant.h"
+#include "native/move/blueprint.h"
 #include "room/kept_holds.h"
 #include "room/leases.h"
 
@@ -13,6 +15,7 @@ namespace vproc::keeper {
 namespace {
 
 constexpr std::size_t longest_words = 4096;
+constexpr std::size_t most_signals_in_an_order = 256;
 constexpr Duration ends_period = 100ms;
 constexpr Duration patience_with_flush = 500ms;
 constexpr Duration patience_with_keeper = 2s;
@@ -26,6 +29,15 @@ bool has_fatal_signal(SignalMask signals) {
     if ((signals & bit_of(signal)) != 0 && default_action(signal) == DefaultAction::terminate) return true;
   }
   return false;
+}
+
+likeness::FileUse use_in(const Question& question) {
+  using enum likeness::FileUse::Kind;
+  const likeness::FileUse::Kind kind = question.use == Question::Use::list_own     ? list
+                                       : question.use == Question::Use::change_own ? change
+                                       : question.use == Question::Use::run_own    ? run
+                                                                                   : read;
+  return {question.text, kind, !question.stops_at_link, !question.needs_no_bytes};
 }
 
 Status status_of(int wait_status) {
@@ -43,15 +55,18 @@ KeptFrame::KeptFrame(Keepers& keepers, Program program)
       claims_(keepers.node_.timers(), keepers.streams_),
       end_timer_(keepers.node_.timers(), [this] { self_->wake(); }) {
   const Stream& input = descriptors_.get(STDIN_FILENO);
-  command_ = {.path = std::move(program.path),
-              .arguments = std::move(program.arguments),
-              .environment = std::move(program.environment),
-              .directory = std::move(program.directory),
-              .umask = program.umask,
-              .limits = std::move(program.limits),
-              .niceness = program.niceness,
-              .is_input_withheld = input == nullptr || input->kind() != Description::Kind::null,
-              .has_one_output = descriptors_.get(STDOUT_FILENO) == descriptors_.get(STDERR_FILENO)};
+  state_ =
+      Unbegun{{.path = std::move(program.path),
+               .arguments = std::move(program.arguments),
+               .environment = std::move(program.environment),
+               .directory = std::move(program.directory),
+               .umask = program.umask,
+               .limits = std::move(program.limits),
+               .niceness = std::min(program.niceness + native::programs_niceness, PRIO_MAX - 1),
+               .scheduling =
+                   decode<native::Inheritance>(program.scheduling).value_or(native::Inheritance()).scheduling,
+               .is_input_withheld = input == nullptr || input->kind() != Description::Kind::null,
+               .has_one_output = descriptors_.get(STDOUT_FILENO) == descriptors_.get(STDERR_FILENO)}};
 }
 
 // With its node's life, the link closes and the frame freezes.
@@ -59,11 +74,11 @@ KeptFrame::~KeptFrame() { keepers_.attended_.erase(this); }
 
 void KeptFrame::save(Writer& /*image*/, NodeId /*to*/) { INVARIANT(false, "a kept frame is being moved"); }
 
-void KeptFrame::begin() {
+void KeptFrame::begin(Command command) {
+  state_ = Detached{};
   const Tenancy& tenancy = *Kernel::tenancy_of(*self_);
   hold_ = tenancy.hold;
   const bool goes_on = tenancy.leases.front().terms.keeping->left.has_value();
-  Command command = *std::exchange(command_, std::nullopt);
   room::Room& room = keepers_.node_.room();
   if (goes_on) {
     link_ = keepers_.take_unattended(hold_);
@@ -79,6 +94,7 @@ void KeptFrame::begin() {
       return fail(fmt::format("its keeper could not be started: {}", describe_errno(started.error())));
     link_ = std::move(*started);
   }
+  state_ = Reclaiming{};
   room.close_way_back(*self_);
   keepers_.attended_.insert(this);
   keepers_.hooks_.started();
@@ -105,7 +121,7 @@ void KeptFrame::renew_lease() {
 
 // The keeper has the patience for the last renewal's running time, which is never more than its vigil's.
 void KeptFrame::attend() {
-  if (is_set_aside_ || told_to_end_at_) return;
+  if (!is<Reclaiming>() && !is<Running>() && !is<Finished>()) return;
   const Duration ran = link_->report().ran;
   using enum room::KeptHolds::Awaiter;
   const room::KeptHolds::Awaiter awaiter = kept_holds().attend(*self_, ran);
@@ -113,9 +129,12 @@ void KeptFrame::attend() {
   const Keeping& keeping = *Kernel::tenancy_of(*self_)->leases.front().terms.keeping;
   link_->order.patience = is_awaited ? keeping.patience_after(ran) : Duration();
   if (!is_awaited || !keepers_.is_stopping_ || link_->is_over()) return;
+  // A machine that is being reclaimed may not return, so a frame that has asked for warning gets it.
+  const bool is_transient = keepers_.node_.roster().find(self_->node())->capacity.is_transient;
+  if (is_transient && Kernel::tenancy_of(*self_)->leases.front().terms.eviction) return;
   // A need on this node would start afresh. It leaves first, or is lost with us.
   if (awaiter == heir && self_->ppid() != init_pid) return;
-  is_set_aside_ = true;
+  state_ = SettingAside{};
   allow_running(false);
 }
 
@@ -134,23 +153,24 @@ void KeptFrame::once_stopped(std::function<void()> then) {
 void KeptFrame::on_woken_while_stopped() {
   const bool is_frozen = link_ == nullptr || link_->is_obeyed();
   if (once_stopped_ && is_frozen) std::exchange(once_stopped_, nullptr)();
-  if (is_set_aside_ && is_frozen) self_->exit(Status::node_failure());
+  if (is<SettingAside>() && is_frozen) self_->exit(Status::node_failure());
 }
 
 void KeptFrame::run() {
   if (once_stopped_) std::exchange(once_stopped_, nullptr)();
-  if (command_) begin();
-  if (link_ == nullptr) return;
+  if (auto* unbegun = std::get_if<Unbegun>(&state_)) begin(std::move(unbegun->command));
+  if (is<Detached>()) return;
   pass_on_signals();
   meter();
   write_output();
-  if (!is_set_aside_) answer_questions();
+  if (auto* reclaiming = std::get_if<Reclaiming>(&state_)) reclaim(*reclaiming);
+  if (is<Running>() && has_shared_files()) answer_question();
   if (self_->must_yield()) return;
   if (link_->report().end) return conclude(*link_->report().end);
   // The fate has its writes flushed before the next attempt.
   if (link_->is_lost()) {
     keepers_.node_.room().leases().end(hold_, self_->pid(), {Status::node_failure()});
-  } else if (is_set_aside_ && link_->is_obeyed() && !link_->report().output) {
+  } else if (is<SettingAside>() && link_->is_obeyed() && !link_->report().output) {
     self_->exit(Status::node_failure());
   }
 }
@@ -160,7 +180,10 @@ void KeptFrame::pass_on_signals() {
   using enum Signal::Reach;
   // It may give 0 for half a picture now, and only this attempt knows better.
   if (room::fate_of(*self_)) link_->order.patience = Duration();
-  while (const std::optional<SignalInfo> taken = self_->take_signal()) {
+  // The rest wait for the keeper's next report.
+  while (link_->order.signals.size() < most_signals_in_an_order) {
+    const std::optional<SignalInfo> taken = self_->take_signal();
+    if (!taken) break;
     const bool is_for_all = taken->audience == SignalInfo::Audience::wider || room::fate_of(*self_);
     const bool ends_the_deaf = taken->is_interrupt && (deaf_in_background_ & bit_of(taken->signal)) != 0;
     const Signal::Reach reach = is_for_all || ends_the_deaf                      ? all
@@ -230,49 +253,71 @@ bool KeptFrame::knows_sink(const Output& output) {
   return true;
 }
 
-// So that this machine knows their sizes, should others have appended while the frame was away.
-bool KeptFrame::has_looked_at_logs() {
-  for (const auto& files = link_->report().shared_files; files_looked_at_ < files.size();
-       ++files_looked_at_) {
-    if (!look_) look_ = Io::stat(files[files_looked_at_].path, /*follow_link=*/true, {});
-    if (!keepers_.streams_.poll(look_, *self_)) return false;
-  }
-  return true;
-}
-
-// A frame that goes on has lost its claims with its last attempt.
-void KeptFrame::answer_questions() {
-  const Claims::Standing standing = claims_.follow(*self_, link_->report().shared_files);
-  if (standing.refused != nullptr) {
-    return fail(
+// Another machine may have taken a log while the frame was away, and the frame has hours to lose. So it waits
+// for that for as long as it would be awaited.
+bool KeptFrame::has_shared_files() {
+  const Report& report = link_->report();
+  const Duration longest_wait = is<Reclaiming>() ? patience() : Duration();
+  const Claims::Standing standing = claims_.follow(*self_, report.shared_files, longest_wait);
+  if (standing.refused == nullptr)
+    return standing.has_all && mappings_.follow(keepers_.node_.kernel(), *self_, report.mapped_files);
+  if (is<Running>()) {
+    fail(
         fmt::format("another machine is writing {} too, and a part would be lost: for a log, use --log, or "
                     ">> outside the need",
                     standing.refused->path));
+    return false;
   }
-  if (!standing.has_all || (!has_run_ && !has_looked_at_logs())) return;
-  if (!std::exchange(has_run_, true)) allow_running(true);
-  const std::optional<Question>& question = link_->report().question;
-  if (!question) return;
-  if (question->use == Question::Use::refused) return fail(question->text);
-  if (question->use == Question::Use::write_shared || is_like_model(*question)) link_->answer();
+  const std::string text = fmt::format(
+      "a kept frame could not go on, since another machine had taken over {}", standing.refused->path);
+  self_->add_notice(
+      {.text = text.substr(0, Notices::max_text), .forbids_success = false, .nodes = {self_->node()}});
+  self_->exit(Status::evicted());
+  return false;
 }
 
-bool KeptFrame::is_like_model(const Question& question) {
-  using enum likeness::FileUse::Kind;
-  const bool is_folder = question.use == Question::Use::list_own;
-  const likeness::FileUse use{
-      .path = question.text, .kind = is_folder ? list : read, .is_opened = !is_folder};
+// It looks at each log so that this machine knows its size, should others have appended.
+void KeptFrame::reclaim(Reclaiming& state) {
+  if (!has_shared_files()) return;
+  for (const auto& files = link_->report().shared_files; state.files_looked_at < files.size();
+       ++state.files_looked_at) {
+    if (!look_) look_ = Io::stat(files[state.files_looked_at].path, /*follow_link=*/true, {});
+    if (!keepers_.streams_.poll(look_, *self_)) return;
+  }
+  state_ = Running{};
+  allow_running(true);
+}
+
+void KeptFrame::answer_question() {
+  const std::optional<Question>& question = link_->report().question;
+  if (!question) return;
+  switch (question->use) {
+    case Question::Use::refused: return fail(question->text);
+    case Question::Use::write_shared: return link_->answer({});
+    case Question::Use::made: self_->note(Made{Thing::at(question->text)}); return link_->answer({});
+    default:
+      if (std::optional<Answer> answer = compare(*question)) link_->answer(std::move(*answer));
+  }
+}
+
+std::optional<Answer> KeptFrame::compare(const Question& question) {
+  likeness::Comparer& comparer = keepers_.likeness_.comparer();
+  if (!question.changed.empty()) comparer.note_change(job(), question.changed);
   const std::optional<likeness::Verdict> verdict =
-      keepers_.likeness_.comparer().poll(*self_, likeness::Question::about(use));
-  if (!verdict) return false;
-  if (verdict->kind == likeness::Verdict::Kind::alike) return true;
+      comparer.poll(*self_, likeness::Question::about(use_in(question)));
+  if (!verdict) return std::nullopt;
+  if (verdict->kind == likeness::Verdict::Kind::alike)
+    return Answer{.served_folder = comparer.served_folder_of(job(), ties::normal_path(question.text))};
+  // As on the model, so that a search of the PATH goes on.
+  if (verdict->is_program_extra) return Answer{.error = ENOENT};
   keepers_.node_.room().warn_of_this_machine(*self_);
   fail(verdict->why);
-  return false;
+  return std::nullopt;
 }
 
 void KeptFrame::conclude(const End& end) {
   if (!end.trouble.empty()) return fail(end.trouble);
+  state_ = Finished{};
   self_->exit(status_of(end.wait_status));
 }
 
@@ -283,43 +328,49 @@ void KeptFrame::fail(std::string_view why) {
 }
 
 // A frame that has had SIGKILL may wait in the kernel, or for its flush, but cannot run again. Its writes
-// must not land on another attempt's.
-bool KeptFrame::has_ended() {
+// must not land on another attempt's. If its need has a fate, room::Flushes waits for them, without its room.
+bool KeptFrame::has_ended(const Ending& ending) {
   const Instant now = keepers_.node_.timers().now();
-  if (!told_to_end_at_) {
-    told_to_end_at_ = now;
-    if (!link_->is_over()) keepers_.hooks_.ending(*self_);
-    link_->order.is_to_be_killed = true;
-    link_->order.patience = Duration();
-    link_->send();
-    end_serial_ = link_->order.serial;
-  }
   // Its last output is passed on, unless the reader keeps that waiting.
-  const bool is_late = now >= *told_to_end_at_ + patience_with_flush;
+  const bool is_late = now >= ending.since + patience_with_flush;
   if ((is_late || link_->is_over()) && !std::exchange(link_->order.is_to_end, true)) link_->send();
   if (link_->is_over()) return true;
   if (!is_late) write_output();
   end_timer_.set(ends_period);
-  if (link_->report().obeyed < end_serial_) {
-    if (now >= *told_to_end_at_ + patience_with_keeper) link_->kill_keeper();
+  if (link_->report().obeyed < ending.serial) {
+    if (now >= ending.since + patience_with_keeper) link_->kill_keeper();
     return false;
   }
   const bool is_last = Kernel::is_interrupted(*self_) || self_->ppid() == init_pid;
-  return is_last && is_late;
+  return is_late && (is_last || room::fate_of(*self_));
+}
+
+void KeptFrame::begin_to_end() {
+  link_->order.is_to_be_killed = true;
+  link_->order.patience = Duration();
+  link_->send();
+  state_ = Ending{keepers_.node_.timers().now(), link_->order.serial};
+  if (link_->is_over()) return;
+  keepers_.note_ending(hold_, job());
+  keepers_.hooks_.ending(*self_);
 }
 
 bool KeptFrame::finish() {
-  if (link_ != nullptr) {
-    meter();
-    if (is_set_aside_ && Kernel::death_of(*self_) == Status::node_failure()) {
-      hand_back();
-      kept_holds().set_aside(hold_);
-    } else {
-      if (!has_ended()) return false;
-      hand_back();
-    }
+  if (link_ != nullptr) meter();
+  if (is<SettingAside>() && Kernel::death_of(*self_) == Status::node_failure()) {
+    hand_back();
+    kept_holds().set_aside(hold_);
+    // What the frame has made is still the frame's, and is not left to the need.
+    if (Kernel::ties_of(*self_) != nullptr) Kernel::change_ties(*self_) = {};
+  } else if (is<Finished>()) {
+    hand_back();
+    keepers_.end_once_reported(hold_, self_->pid());
+  } else if (link_ != nullptr) {
+    if (!is<Ending>()) begin_to_end();
+    if (!has_ended(std::get<Ending>(state_))) return false;
+    hand_back();
   }
-  claims_.follow(*self_, {});
+  claims_.follow(*self_, {}, {});
   for (Io* call : {&write_, &look_}) {
     keepers_.streams_.lose_patience(*call);
     if (call->holds_up()) return false;
@@ -335,6 +386,7 @@ void KeptFrame::hand_back() {
       std::min(reading.system_us - std::min(reading.system_us, used_before_.system_us), footprint_.cpu_us);
   self_->add_usage(
       {.user_us = footprint_.cpu_us - system_us, .system_us = system_us, .max_rss_kib = peak_memory_ >> 10});
+  state_ = Detached{};
   keepers_.attended_.erase(this);
   keepers_.add_unattended(hold_, std::move(link_));
 }

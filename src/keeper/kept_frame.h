@@ -1,8 +1,21 @@
 // The attempt that a kept frame runs under. To the cluster it is the whole frame.
+//
+//   Unbegun --> Reclaiming --> Running --the frame ends--> Finished ---------------------> Detached
+//                   |             |------its node is stopping--> SettingAside --frozen--> Detached
+//                   `-------------`------its attempt dies--> Ending --it can run no more--> Detached
+//
+// Invariants:
+// - The frame may run only in Running, and only while its attempt is not stopped.
+// - There is a link in every state but the first and the last.
+// - A signal that the attempt has taken reaches the keeper, in order.
+// - The status of a frame that has finished stays with its keeper until the need's node has it.
 #pragma once
+
+#include <variant>
 
 #include "keeper/claims.h"
 #include "keeper/keepers.h"
+#include "keeper/mappings.h"
 
 namespace vproc::keeper {
 
@@ -22,7 +35,7 @@ class KeptFrame final : public Pproc {
   std::uint64_t anonymous_memory() const override { return footprint_.memory; }
   std::optional<Weight> weight() const override { return Weight{.anonymous = footprint_.memory}; }
   void stop() override { allow_running(false); }
-  void resume() override { allow_running(has_run_ && !is_set_aside_); }
+  void resume() override { allow_running(is<Running>()); }
   void once_stopped(std::function<void()> then) override;
   void on_woken_while_stopped() override;
   bool finish() override;
@@ -36,28 +49,51 @@ class KeptFrame final : public Pproc {
   void attend();       // At each renewal, in a turn.
 
  private:
+  struct Unbegun {
+    Command command;
+  };
+  // The frame is frozen until this attempt has the claims that the last one had. A new frame has none.
+  struct Reclaiming {
+    std::size_t files_looked_at = 0;
+  };
+  struct Running {};
+  struct Finished {};      // The attempt ends with the frame's own status.
+  struct SettingAside {};  // For the node's next life.
+  struct Ending {
+    Instant since;
+    std::uint64_t serial = 0;  // Of the order to kill it.
+  };
+  struct Detached {};  // Keepers has the link, if there was one.
+  using State = std::variant<Unbegun, Reclaiming, Running, Finished, SettingAside, Ending, Detached>;
+  template <class One>
+  bool is() const {
+    return std::holds_alternative<One>(state_);
+  }
+
   // How one of its two outputs may be written.
   enum class Sink : std::uint8_t { unknown, repeatable, exact };
 
-  void begin();
+  void begin(Command command);
   void take_over_signals(Command& command);
   void allow_running(bool may_run);
   void pass_on_signals();
   void write_output();
   bool knows_sink(const Output& output);
-  bool has_looked_at_logs();
-  void answer_questions();
-  bool is_like_model(const Question& question);
+  bool has_shared_files();
+  void reclaim(Reclaiming& state);
+  void answer_question();
+  std::optional<Answer> compare(const Question& question);
   void meter();
   void conclude(const End& end);
   void fail(std::string_view why);
-  bool has_ended();
+  void begin_to_end();
+  bool has_ended(const Ending& ending);
   void hand_back();
   room::KeptHolds& kept_holds() const { return keepers_.node_.room().kept_holds(); }
 
   Keepers& keepers_;
   Vproc* self_ = nullptr;
-  std::optional<Command> command_;  // Until it has begun.
+  State state_;
   Descriptors descriptors_;
   std::string words_;
   HoldId hold_;
@@ -66,7 +102,7 @@ class KeptFrame final : public Pproc {
   std::uint64_t peak_memory_ = 0;
   Footprint footprint_;
   SignalMask deaf_in_background_ = 0;
-  bool is_busy_ = false, is_set_aside_ = false;
+  bool is_busy_ = false;
   std::function<void()> once_stopped_;
 
   Io write_;
@@ -74,12 +110,8 @@ class KeptFrame final : public Pproc {
   bool is_written_ = false;  // The report's output has been, though perhaps only behind.
 
   Claims claims_;
+  Mappings mappings_;
   Io look_;
-  std::size_t files_looked_at_ = 0;
-  bool has_run_ = false;
-
-  std::optional<Instant> told_to_end_at_;
-  std::uint64_t end_serial_ = 0;
   Timer end_timer_;
 };
 

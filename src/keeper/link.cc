@@ -72,7 +72,8 @@ void Link::take_output() {
   send();
 }
 
-void Link::answer() {
+void Link::answer(Answer answer) {
+  order.answer = std::move(answer);
   order.question_answered = std::exchange(report_.question, std::nullopt)->number;
   send();
 }

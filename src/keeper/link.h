@@ -26,7 +26,7 @@ class Link {
   // It keeps its booking, and its output and question until those are dealt with.
   const Report& report() const { return report_; }
   void take_output();
-  void answer();
+  void answer(Answer answer);
   void kill_keeper() const;
   bool is_lost() const { return is_lost_; }
   bool is_over() const { return is_lost_ || report_.end; }

@@ -15,6 +15,17 @@ std::string file_of(pid_t process, std::string_view name) {
   return spawner::text_of(fmt::format("/proc/{}/{}", process, name));
 }
 
+// A thread that has ended shows no memory, even if it is the first.
+std::string memory_file_of(pid_t process, std::string_view name, std::string_view label) {
+  std::string text = file_of(process, name);
+  if (text.find(label) != text.npos) return text;
+  for (const pid_t thread : spawner::numbers_in(fmt::format("/proc/{}/task", process))) {
+    text = file_of(process, fmt::format("task/{}/{}", thread, name));
+    if (text.find(label) != text.npos) break;
+  }
+  return text;
+}
+
 std::uint64_t bytes_under(const std::string& text, std::initializer_list<std::string_view> labels) {
   std::uint64_t sum = 0;
   for (const std::string_view label : labels) {
@@ -53,6 +64,20 @@ bool is_ignoring(pid_t process, int signal) {
   return (ignored & bit_of(signal)) != 0;
 }
 
+SignalMask pending_fatal_signals(pid_t process) {
+  const std::string status = file_of(process, "status");
+  const auto mask = [&status](std::string_view label) {
+    SignalMask signals = 0;
+    field_of(status, label) >> std::hex >> signals;
+    return signals;
+  };
+  SignalMask fatal = mask("ShdPnd") & ~(mask("SigBlk") | mask("SigIgn") | mask("SigCgt"));
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if (default_action(signal) != DefaultAction::terminate) fatal &= ~bit_of(signal);
+  }
+  return fatal;
+}
+
 // Parents come first, so a child that is reaped meanwhile is not counted twice.
 Reading measure_frame(std::uint64_t limit) {
   rusage reaped{};
@@ -61,12 +86,13 @@ Reading measure_frame(std::uint64_t limit) {
   const std::vector<pid_t> processes = frames_processes();
   for (const pid_t process : processes) {
     add_time(process, reading);
-    reading.memory += bytes_under(file_of(process, "status"), {"RssAnon", "RssShmem"});
+    reading.memory += bytes_under(memory_file_of(process, "status", "RssAnon"), {"RssAnon", "RssShmem"});
   }
   if (reading.memory <= limit || processes.size() == 1) return reading;
   reading.memory = 0;
   for (const pid_t process : processes)
-    reading.memory += bytes_under(file_of(process, "smaps_rollup"), {"Pss_Anon", "Pss_Shmem"});
+    reading.memory +=
+        bytes_under(memory_file_of(process, "smaps_rollup", "Pss_Anon"), {"Pss_Anon", "Pss_Shmem"});
   return reading;
 }
 

@@ -8,6 +8,7 @@
 namespace vproc::keeper {
 
 std::vector<pid_t> frames_processes();  // Without the caller.
+SignalMask pending_fatal_signals(pid_t process);
 bool is_ignoring(pid_t process, int signal);
 // Pages that processes share are counted once only if the sum would otherwise exceed `limit`, as that is
 // costly.

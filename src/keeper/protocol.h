@@ -35,6 +35,11 @@ struct Signal {
   bool ends_the_deaf = false;  // A process that ignores it gets SIGTERM instead.
 };
 
+struct Answer {
+  std::int32_t error = 0;     // With which the call is to fail.
+  std::string served_folder;  // Nothing in it need be compared.
+};
+
 // The first on each connection comes with the daemon's os::Lifeline, which the keeper holds until that
 // connection has closed and the frame is frozen.
 struct Order {
@@ -49,6 +54,7 @@ struct Order {
   std::uint64_t output_taken = 0, question_answered = 0;  // Their numbers.
   bool is_stdout_closed = false, is_stderr_closed = false;
   std::vector<Signal> signals;  // Since the last order.
+  Answer answer;
 };
 
 struct Output {
@@ -66,12 +72,23 @@ struct SharedFile {
   bool operator==(const SharedFile&) const = default;
 };
 
-// The frame is opening a file, and waits for the answer.
+// A call of the frame's waits for the answer.
 struct Question {
-  enum class Use : std::uint8_t { write_shared, read_own, refused, list_own };
+  enum class Use : std::uint8_t {
+    write_shared,  // It is answered once the report's files are claimed, and listed as mapped.
+    read_own,
+    refused,
+    list_own,
+    change_own,
+    run_own,
+    made,  // The call has made or changed something in a local place.
+  };
   std::uint64_t number = 0;
   Use use = Use::read_own;
-  std::string text;  // The path, or the objection to its mount.
+  std::string text;  // The path, or why the frame must end.
+  // As in a likeness::FileUse. Keepers of 0.4.0 asked only about what had been opened, and so leave them out.
+  bool stops_at_link = false, needs_no_bytes = false;
+  std::string changed;  // As for Comparer::note_change.
 };
 
 struct Reading {
@@ -93,9 +110,10 @@ struct Report {
   Reading reading;
   std::optional<Output> output;  // Once on each connection, until it is taken.
   std::optional<Question> question;
-  std::optional<End> end;   // After all its output has been taken.
-  std::int32_t keeper = 0;  // Its PID.
-  SignalMask signals = 0;   // All that the frame has been sent.
+  std::optional<End> end;                // After all its output has been taken.
+  std::int32_t keeper = 0;               // Its PID.
+  SignalMask signals = 0;                // All that the frame has been sent.
+  std::vector<SharedFile> mapped_files;  // For writing.
 };
 
 }  // namespace vproc::keeper
@@ -119,6 +137,9 @@ inline constexpr auto fields<keeper::Signal> = [] {
   return std::tuple{Field{1, &S::number}, Field{2, &S::reach}, Field{3, &S::ends_the_deaf}};
 }();
 template <>
+inline constexpr auto fields<keeper::Answer> =
+    std::tuple{Field{1, &keeper::Answer::error}, Field{2, &keeper::Answer::served_folder}};
+template <>
 inline constexpr auto fields<keeper::Order> = [] {
   using S = keeper::Order;
   return std::tuple{Field{1, &S::serial},
@@ -131,7 +152,8 @@ inline constexpr auto fields<keeper::Order> = [] {
                     Field{8, &S::is_stdout_closed},
                     Field{9, &S::is_stderr_closed},
                     Field{10, &S::signals},
-                    Field{11, &S::is_to_be_killed}};
+                    Field{11, &S::is_to_be_killed},
+                    Field{12, &S::answer}};
 }();
 template <>
 inline constexpr auto fields<keeper::Output> = [] {
@@ -147,7 +169,9 @@ inline constexpr auto fields<keeper::SharedFile> = [] {
 template <>
 inline constexpr auto fields<keeper::Question> = [] {
   using S = keeper::Question;
-  return std::tuple{Field{1, &S::number}, Field{2, &S::use}, Field{3, &S::text}};
+  return std::tuple{Field{1, &S::number},         Field{2, &S::use},
+                    Field{3, &S::text},           Field{4, &S::stops_at_link},
+                    Field{5, &S::needs_no_bytes}, Field{6, &S::changed}};
 }();
 template <>
 inline constexpr auto fields<keeper::Reading> = [] {
@@ -163,7 +187,7 @@ inline constexpr auto fields<keeper::Report> = [] {
   return std::tuple{Field{1, &S::booking},  Field{2, &S::shared_files}, Field{3, &S::obeyed},
                     Field{4, &S::ran},      Field{5, &S::reading},      Field{6, &S::output},
                     Field{7, &S::question}, Field{8, &S::end},          Field{9, &S::keeper},
-                    Field{10, &S::signals}};
+                    Field{10, &S::signals}, Field{11, &S::mapped_files}};
 }();
 
 }  // namespace vproc::stored

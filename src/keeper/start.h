@@ -6,6 +6,7 @@
 #include "agent/orders.h"
 #include "keeper/protocol.h"
 #include "mounts/verdict.h"
+#include "native/trace/scheduling.h"
 #include "streams/launcher.h"
 #include "ties/places.h"
 
@@ -25,6 +26,7 @@ struct Command {
   std::uint32_t umask = 0;
   std::vector<ResourceLimit> limits;
   int niceness = 0;
+  native::Scheduling scheduling;
 
   SignalMask ignored = 0, blocked = 0;
   bool is_input_withheld = false;  // A read of its stdin fails, and does not find an end.
@@ -34,7 +36,8 @@ struct Command {
 // On a farm of several machines.
 struct FileRules {
   mounts::Declarations mounts;
-  std::optional<ties::Places> places;  // Unless this machine's own files need not be compared.
+  ties::Places places;
+  bool is_compared = true;  // This machine, with the job's model.
 };
 
 struct Start {
@@ -45,6 +48,10 @@ struct Start {
   std::vector<std::string> unlicensed;  // Programs whose default needs ask for a count that this one lacks.
 };
 
-using ChildsNews = std::variant<Reading, std::vector<SharedFile>, Question, End>;
+struct SharedFiles {
+  std::vector<SharedFile> claimed, mapped;
+};
+
+using ChildsNews = std::variant<Reading, SharedFiles, Question, End>;
 
 }  // namespace vproc::keeper

@@ -80,7 +80,8 @@ bool Evictions::would_park(HoldId id) const {
 
 void Evictions::evict(HoldId id, Instant latest) {
   const Lease* lease = lease_of(id);
-  if (lease == nullptr || !lease->terms.eviction || is_leaving(id)) return;
+  if (lease == nullptr) return evict_frozen(id);
+  if (!lease->terms.eviction || is_leaving(id)) return;
   if (would_park(id) && parker_.is_in_a_move(id)) return;
   const Vproc* attempt = kernel_.find(lease->holder);
   if (attempt == nullptr) return;

@@ -55,6 +55,8 @@ class Evictions {
 
   std::size_t size() const { return questions_.size() + requeues_.size() + readers_.size() + logs_.size(); }
 
+  // For a hold with no attempt, which may be a kept frame's.
+  std::function<void(HoldId)> evict_frozen = [](HoldId) {};
   std::function<void(HoldId)> on_refused = [](HoldId) {};  // The need that was to be evicted must run on.
 
  private:

@@ -67,6 +67,7 @@ struct FrameGone {
   HoldId hold;
   Pid need;
   bool is_running = false;
+  bool is_evicted = false;  // While it was frozen, by a deadline or for a need of higher priority.
 };
 
 }  // namespace vproc::room

@@ -204,6 +204,27 @@ KeptHolds::Awaiter KeptHolds::attend(const Vproc& attempt, Duration ran) {
   return Awaiter::need;
 }
 
+// An attempt that has entered its hold is about to take the frame.
+bool KeptHolds::is_frozen(HoldId hold, const Frame& frame) const {
+  return frame.is_pinned && frame.state != State::ending && !is_stopping_ &&
+         holds_.find(hold)->tenants.empty();
+}
+
+std::vector<HoldId> KeptHolds::frozen() const {
+  std::vector<HoldId> holds;
+  for (const auto& [hold, frame] : frames_) {
+    if (is_frozen(hold, frame)) holds.push_back(hold);
+  }
+  return holds;
+}
+
+void KeptHolds::evict_frozen(HoldId hold) {
+  const auto found = frames_.find(hold);
+  if (found == frames_.end() || !is_frozen(hold, found->second)) return;
+  found->second.is_evicted = true;
+  end_frame(hold, found->second);
+}
+
 void KeptHolds::abandon(HoldId hold) {
   Frame& frame = frames_.at(hold);
   dismiss_vigil(hold, frame);
@@ -230,7 +251,8 @@ void KeptHolds::on_ended(HoldId hold) {
 
 void KeptHolds::dismiss_vigil(HoldId hold, Frame& frame) {
   if (const auto vigil = std::exchange(frame.vigil, std::nullopt))
-    post_.send(*vigil, FrameGone{hold, frame.claimant.need, frame.state == State::attended});
+    post_.send(*vigil,
+               FrameGone{hold, frame.claimant.need, frame.state == State::attended, frame.is_evicted});
 }
 
 void KeptHolds::unpin(HoldId hold, Frame& frame) {

@@ -40,12 +40,18 @@ class KeptHolds {
   void set_aside(HoldId hold);  // Its attempt is about to end, since this node is stopping.
   void on_ended(HoldId hold);
 
+  // Those that have room and no attempt, and that this node would lose by stopping.
+  std::vector<HoldId> frozen() const;
+  void evict_frozen(HoldId hold);  // It does nothing to any other hold.
+  void leave_all_to_next_life() { is_stopping_ = true; }
+
   // The frame has no attempt and will get none. `on_ended` follows, in a later turn.
   std::function<void(HoldId)> end = [](HoldId) {};
   // Calls that once the job has ended, and will not be run again by itself.
   std::function<void(JobId, std::function<void()>)> await_last_attempt = [](JobId, const auto&) {};
   std::function<void(std::function<void(Result<Occupancy>)>)> survey;  // As Room's.
 
+  bool is_unclaimed(HoldId hold) const { return is(hold, State::unclaimed); }  // For a few seconds.
   bool is_claimed(HoldId hold) const { return is(hold, State::claimed); }
   bool is_left_to_heir(HoldId hold) const { return is(hold, State::left_to_heir); }
   std::size_t size() const { return frames_.size(); }
@@ -68,12 +74,13 @@ class KeptHolds {
     Counted counted = Counted::within_total;
     Instant until{};  // While it is unclaimed, or left to a heir.
     std::optional<Incarnation> vigil;
-    bool is_pinned = false, is_offered = false;
+    bool is_pinned = false, is_offered = false, is_evicted = false;
   };
 
   bool is(HoldId hold, State state) const {
     return frames_.contains(hold) && frames_.at(hold).state == state;
   }
+  bool is_frozen(HoldId hold, const Frame& frame) const;
   Frame* find_for(Incarnation from, HoldId hold, const Claimant& claimant);
   void on(Incarnation from, const AwaitFrame& claim);
   void on(Incarnation from, const ForsakeFrame& order);
@@ -96,7 +103,7 @@ class KeptHolds {
   Duration time_for_claims_;
   std::vector<Found> unbooked_;
   std::map<HoldId, Frame> frames_;
-  bool is_vouched_ = false;
+  bool is_vouched_ = false, is_stopping_ = false;
   Timer waits_timer_, counts_timer_;
   Lifetime lifetime_;
 };

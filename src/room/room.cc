@@ -4,6 +4,7 @@
 
 #include "base/errnos.h"
 #include "base/invariant.h"
+#include "link/fleet_settings.h"
 #include "room/evictions.h"
 #include "room/flushes.h"
 #include "room/kept_holds.h"
@@ -84,6 +85,11 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
     if (hooks_.sent) hooks_.sent(process, host);
   };
   vigils_->on_sent = queue_.on_sent;
+  evictions_->evict_frozen = std::bind_front(&KeptHolds::evict_frozen, kept_holds_.get());
+  vigils_->is_forgotten = [this](NodeId node) {
+    const Member* member = latest_of(node);
+    return member != nullptr && is_forgotten(*member);
+  };
   kept_holds_->survey = std::bind_front(&Room::survey, this);
   queue_.are_programs_held_up = [this](JobId job) {
     return hooks_.are_programs_held_up && hooks_.are_programs_held_up(job);

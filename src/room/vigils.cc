@@ -54,7 +54,9 @@ void Vigils::on(Incarnation from, const FrameKept& news) {
        .host = from,
        .machine = roster_.find(from.node)->machine,
        .keeping = news.keeping,
-       .began = timers_.now() - news.ran});
+       .began = timers_.now() - news.ran,
+       .is_transient = roster_.find(from.node)->capacity.is_transient});
+  evicted_.erase(news.claimant.need);
   holds_.set_lien(news.hold, news.counts);
 }
 
@@ -84,6 +86,10 @@ void Vigils::on(Incarnation from, const FrameGone& news) {
   vigil.state = Vigil::State::absent;
   if (roster_.is_alive(from) && roster_.find(from.node)->machine != vigil.machine)
     give_up(vigil, "another machine has taken its node's number");
+  if (news.is_evicted) {
+    note_eviction(vigil);
+    give_up(vigil, "it was evicted while it was frozen");
+  }
   if (was_awaited && vigil.is_inherited) give_up(vigil, "its machine no longer has it");
   if (was_awaited)
     give_up(vigil,
@@ -102,13 +108,26 @@ void Vigils::review() {
       give_up(vigil, "");
     }
     follow_host(vigil);
-    if (vigil.state == Vigil::State::absent && timers_.now() >= vigil.until) {
+    const bool is_absent = vigil.state == Vigil::State::absent;
+    const bool has_left = is_absent && is_forgotten(vigil.host.node);
+    // Should it return after all, its licences are checked against the totals.
+    if (has_left && !vigil.is_transient) holds_.set_lien(hold, {});
+    if (is_absent && timers_.now() >= vigil.until) {
+      if (has_left && vigil.is_transient) note_eviction(vigil);
       give_up(vigil, "its machine was not back in time");
       overdue.push_back(hold);
     }
     timer_.set_within(vigils_period);
   }
   for (const HoldId hold : overdue) remove(hold);
+  std::erase_if(evicted_, [this](Pid need) { return kernel_.find(need) == nullptr; });
+  if (!evicted_.empty()) timer_.set_within(vigils_period);
+}
+
+void Vigils::note_eviction(const Vigil& vigil) {
+  if (vigil.is_forsaken || vigil.is_inherited) return;
+  evicted_.insert(vigil.claimant.need);
+  timer_.set_within(vigils_period);
 }
 
 // The keeper's patience is measured from its lease's end, which was before the verdict.

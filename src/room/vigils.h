@@ -1,8 +1,8 @@
 // The kept frames of the needs that are on this node: see keeping.h.
 //
 // Invariants:
-// - A frame's counts are under a lien until it has ended, or its keeper has run out of patience. That holds
-//   even if its need has ended.
+// - A frame's counts are under a lien until it has ended, its keeper has run out of patience, or the
+//   operator has forgotten its machine. That holds even if its need has ended.
 // - A vigil that has ended is never taken up again, so no frame goes on after another run has begun. A heir's
 //   is begun only from a note (frames/kept_notes.h), and has no lien.
 #pragma once
@@ -30,6 +30,7 @@ struct Vigil {
   Duration ran{};             // Once it is found.
   Pid turned_away;            // That attempt, which is to try again.
   bool is_inherited = false;  // Until the frame has gone on.
+  bool is_transient = false;  // Its host, which is forgotten by itself when its daemon is stopped.
   bool is_forsaken = false, is_left_to_heir = false;
 };
 
@@ -49,7 +50,11 @@ class Vigils {
   void send_to_frame(Vproc& attempt, const Keeping::Left& left);
 
   std::function<void(Vproc& process, Incarnation host)> on_sent;
-  std::size_t size() const { return vigils_.size(); }
+  std::function<bool(NodeId)> is_forgotten = [](NodeId) { return false; };
+  // For a need whose vigil has ended: whether its frame was evicted, which uses up no retry.
+  bool was_evicted(Pid need) const { return evicted_.contains(need); }
+  bool take_eviction(Pid need) { return evicted_.erase(need) != 0; }
+  std::size_t size() const { return vigils_.size() + evicted_.size(); }
 
  private:
   void on(Incarnation from, const FrameKept& news);
@@ -59,6 +64,7 @@ class Vigils {
   bool may_try_again(HoldId hold, Pid attempt, const MoveError& why);
   void miss_host(Vigil& vigil);
   void follow_host(Vigil& vigil);
+  void note_eviction(const Vigil& vigil);
   void give_up(Vigil& vigil, std::string_view why);
   void tell_host(const Vigil& vigil);
   void unlist(const Vigil& vigil);
@@ -72,6 +78,7 @@ class Vigils {
   Holds& holds_;
   std::map<HoldId, Vigil> vigils_;
   std::map<Pid, HoldId> latest_;  // By need.
+  std::set<Pid> evicted_;
   Timer timer_;
 };
 

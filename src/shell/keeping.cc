@@ -10,6 +10,21 @@
 #include "ties/locality.h"
 
 namespace vproc::shell {
+namespace {
+
+constexpr std::size_t most_signals_for_frame = 1024;
+
+SignalMask waits_for_frame() {
+  SignalMask signals = 0;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    const bool acts_on_need = signal == SIGKILL || signal == SIGCHLD || signal == SIGCONT ||
+                              asks_to_end(signal) || default_action(signal) == DefaultAction::stop;
+    if (!acts_on_need) signals |= bit_of(signal);
+  }
+  return signals;
+}
+
+}  // namespace
 
 // Nothing refreshes the frame's calls, so all that came before its need must have left the caches. It waits
 // first beside its parent, with no room, and then for whatever longer its own machine takes.
@@ -184,6 +199,36 @@ std::optional<std::string> Retrier::awaited_machine() const {
 // It has moved, and its frame's node may have failed before it knew where to.
 bool Retrier::may_have_missed_frame() const { return wish_.has_note && !has_been_here_; }
 
+// A living host that has reported the attempt's end keeps its frame only until it knows that we have that.
+bool Retrier::may_have_frame_after(Status status) {
+  room::Vigils& vigils = services_.room.vigils();
+  const room::Vigil* vigil = vigils.of(self_->pid());
+  if (status == Status::node_failure())
+    return vigil != nullptr || vigils.was_evicted(self_->pid()) || may_have_missed_frame();
+  if (vigil == nullptr || vigil->state != room::Vigil::State::watching) return vigil != nullptr;
+  vigils.forsake(self_->pid(), "");
+  return false;
+}
+
+// The frame lives, so a signal that finds no attempt is kept for the one that goes on with it. One that ends
+// or stops the need has been heeded by that.
+void Retrier::keep_for_frame(const SignalInfo& signal) {
+  const bool is_kept_already =
+      signal.signal < SIGRTMIN &&
+      std::ranges::count(signals_for_frame_, signal.signal, &SignalInfo::signal) != 0;
+  if (wish_.terms.keeping && (waits_for_frame() & bit_of(signal.signal)) != 0 && !is_kept_already &&
+      signals_for_frame_.size() < most_signals_for_frame)
+    signals_for_frame_.push_back(signal);
+}
+
+// Until the attempt has its frame, a signal would act on the attempt itself.
+void Retrier::hand_over_signals(Vproc& attempt, bool goes_on) {
+  const std::vector<SignalInfo> signals = std::exchange(signals_for_frame_, {});
+  if (!goes_on) return;
+  attempt.set_blocked(attempt.blocked() | waits_for_frame());
+  for (const SignalInfo& signal : signals) attempt.raise(signal);
+}
+
 void Retrier::await_frame() {
   room::Vigils& vigils = services_.room.vigils();
   if (may_have_missed_frame() && vigils.of(self_->pid()) == nullptr && !has_followed_note()) return;
@@ -192,7 +237,8 @@ void Retrier::await_frame() {
   const room::Vigil* vigil = vigils.of(self_->pid());
   if (vigil == nullptr) {
     checks_ = {};
-    return raise(frames::FrameLost{});
+    signals_for_frame_.clear();
+    return raise(frames::FrameLost{vigils.take_eviction(self_->pid())});
   }
   // An attempt that could not reach it has ended otherwise.
   if (attempts().last_status() != Status::node_failure() || attempts().has_order())

@@ -15,10 +15,6 @@ constexpr std::size_t most_failed_machines = 8;
 constexpr std::string_view edited = "-";  // In place of the first stamps. No digest equals it.
 const Name attempt_name("VP_ATTEMPT");
 
-bool asks_to_end(int signal) {
-  return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
-}
-
 }  // namespace
 
 void Retrier::run() {
@@ -138,8 +134,7 @@ void Retrier::collect_attempt() {
                       .was_unmet = ended.usage.was_unmet,
                       .is_inner = is_inner,
                       .is_outer_ending = is_inner && room::fate_of(*self_),
-                      .is_kept = services_.room.vigils().of(self_->pid()) != nullptr ||
-                                 (may_have_missed_frame() && ended.status == Status::node_failure())});
+                      .is_kept = may_have_frame_after(ended.status)});
 }
 
 bool Retrier::has_first_stamps() {
@@ -290,6 +285,9 @@ bool Retrier::is_sending() {
   const std::optional<Vproc::CallResult> result = self_->take_result();
   if (!result) return true;
   wish_.is_signalling = false;
+  if (const auto signal = std::exchange(on_its_way_, std::nullopt);
+      signal && result->error == Error::no_such_process)
+    keep_for_frame(*signal);
   const std::optional<Sent> sent = std::exchange(awaited_, std::nullopt);
   if (sent && result->error == Error::queue_full && refused_.size() < most_refusals)
     refused_.push_back(*sent);
@@ -355,8 +353,10 @@ void Retrier::pass_on(const SignalInfo& signal) {
   // If we are stopped already, whatever continues us also ends this stop.
   if (is_heeded && default_action(signal.signal) == DefaultAction::stop && !self_->must_yield())
     wish_.told_to_stop_by = signal.signal;
+  if (attempt() == 0) keep_for_frame(signal);
   const std::optional<vproc::Scope> heirs = heirs_of(signal);
   if (!heirs) return;
+  if (wish_.terms.keeping) on_its_way_ = signal;
   if (signal.signal == SIGCONT) wish_.stopped_heirs.reset();
   if (signal.audience == SignalInfo::Audience::process) awaited_ = {signal.sender, signal.signal};
   send(*heirs, signal);
@@ -392,6 +392,7 @@ void Retrier::start_attempt() {
   if (!forked)
     return services_.room.wake_soon(*self_);  // Its job or its user has all the processes that it may.
   Vproc& started = **forked;
+  const bool goes_on = wish_.terms.keeping.or_blank().left.has_value();
   if (wish_.terms.keeping) wish_.terms.keeping = Keeping{wish_.terms.keeping->patience};
   wish_.has_note = may_have_note();
   has_been_here_ = true;
@@ -413,6 +414,7 @@ void Retrier::start_attempt() {
   }
   wish_.blocked |= self_->blocked();
   give_dispositions_to(started);
+  hand_over_signals(started, goes_on);
   self_->set_blocked(0);
 }
 

@@ -10,6 +10,10 @@
 
 namespace vproc::shell {
 
+inline bool asks_to_end(int signal) {
+  return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
+}
+
 class Retrier final : public Waiter {
  public:
   using Waiter::Waiter;
@@ -57,6 +61,9 @@ class Retrier final : public Waiter {
   void give_dispositions_to(Vproc& process) const;
   void start_attempt();
   void pass_on_signals();
+  bool may_have_frame_after(Status status);
+  void keep_for_frame(const SignalInfo& signal);
+  void hand_over_signals(Vproc& attempt, bool goes_on);
   void pass_on(const SignalInfo& signal);
   void send(vproc::Scope heirs, const SignalInfo& signal);
   bool is_sending();
@@ -70,7 +77,9 @@ class Retrier final : public Waiter {
     Io opening;
     std::optional<Stream> stream;
   };
-  std::unique_ptr<Log> log_;    // While a kept frame's attempt lasts.
+  std::unique_ptr<Log> log_;  // While a kept frame's attempt lasts.
+  std::vector<SignalInfo> signals_for_frame_;
+  std::optional<SignalInfo> on_its_way_;  // To a kept frame's attempt, which may have died with its node.
   bool has_been_here_ = false;  // Since its last attempt began, or it has since looked for its frame.
   bool has_told_of_loss_ = false;
   bool are_parked_inputs_same_ = false;  // For that question.

@@ -99,15 +99,15 @@ int shift_clocks(Duration lead) {
   return unshare(CLONE_NEWTIME) == 0 && write_to("/proc/self/timens_offsets", theirs) ? 0 : errno;
 }
 
+std::uint64_t process_limit_of(const agent::StartAgent& order) {
+  if (order.most_processes != 0 || is_daemons_user(order.job)) return order.most_processes;
+  return std::max(number_in("/proc/sys/kernel/pid_max"), 0L) / 2;
+}
+
 // An agent needs more descriptors, memory and time than its job's programs may have, so each program takes
 // the rest of the caller's limits, and any greater niceness, as it starts.
 void take_limits(const agent::StartAgent& order) {
-  if (order.most_processes != 0) {
-    lower_limit(RLIMIT_NPROC, order.most_processes);
-  } else if (const long pids = number_in("/proc/sys/kernel/pid_max");
-             pids > 0 && !is_daemons_user(order.job)) {
-    lower_limit(RLIMIT_NPROC, pids / 2);
-  }
+  if (const std::uint64_t most = process_limit_of(order); most != 0) lower_limit(RLIMIT_NPROC, most);
   yield_memory_to_daemon();
 }
 

@@ -11,7 +11,8 @@ void leave_daemons_ways();
 // Puts the caller's future children in a time namespace whose monotonic clocks are `lead` ahead of its own.
 int shift_clocks(Duration lead);
 
-// This and `shift_clocks` use /proc, so they come before the job's is mounted.
+// These and `shift_clocks` use /proc, so they come before the job's is mounted.
+std::uint64_t process_limit_of(const agent::StartAgent& order);  // 0 if there is none.
 void take_limits(const agent::StartAgent& order);
 
 // Takes the job's user and groups for good, and the name `name`, which must fit in `title`.

@@ -8,6 +8,7 @@
 
 namespace vproc::spawner {
 
+inline constexpr std::string_view doors_prefix = "keepers-";  // Of the name of a node's folder of doors.
 inline constexpr std::string_view keeper_name = "vpd-frame";
 
 // It removes the doors of those that were killed.

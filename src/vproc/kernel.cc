@@ -274,6 +274,8 @@ bool Kernel::has_had_key_look(const Vproc& runner) {
   return static_cast<const Resident&>(runner).undertaking()->has_had_key_look;
 }
 
+bool Kernel::is_reporting_exit(Pid ended) const { return core_->exits.is_reporting(ended); }
+
 const Vproc* Kernel::awaiting_receipt(Pid runner) const {
   const Resident* process = core_->residents.find(runner);
   return process != nullptr && process->undertaking() != nullptr && !process->has_had_sigkill ? process

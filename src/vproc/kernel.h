@@ -288,6 +288,7 @@ class Kernel {
   static bool has_had_key_look(const Vproc& runner);
   // Whether its job has a need on this node, queued or with an attempt, that is neither it nor its child.
   static bool is_beside_another_need(const Vproc& resident);
+  bool is_reporting_exit(Pid ended) const;  // It has left this node, and its parent's has yet to answer.
   const Vproc* awaiting_receipt(Pid runner) const;  // Null once its exit waits no longer.
   // It gets SIGKILL when its parent ends, which Vproc::set_parent_death_signal cannot undo.
   static void make_die_with_parent(Vproc& resident);

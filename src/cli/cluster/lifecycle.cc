@@ -21,6 +21,7 @@
 #include "net/mailboxes.h"
 #include "obituary/watcher.h"
 #include "os/coverage.h"
+#include "spawner/keepers_roll.h"
 
 namespace vproc::cli {
 namespace {
@@ -304,8 +305,19 @@ int start_the_rest(const Folder& folder, const UpOptions& options, const std::ve
   return ready ? success : complain(final_no, ready.error());
 }
 
+// No daemon will come back for their frames, which die with them.
+void kill_keepers(const Folder& folder) {
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(folder.path(), ignored)) {
+    if (!entry.path().filename().native().starts_with(spawner::doors_prefix)) continue;
+    for (const pid_t keeper : spawner::keepers_in(entry.path())) kill(keeper, SIGKILL);
+    std::filesystem::remove_all(entry.path(), ignored);
+  }
+}
+
 Outcome<> stop_all(const Folder& folder, bool keep) {
   if (auto killed = folder.kill(folder.planned()); !killed) return killed;
+  if (!keep) kill_keepers(folder);
   std::error_code ignored;
   std::filesystem::remove_all(folder.path() / "nodes", ignored);
   if (const auto credentials = net::Credentials::load(folder.secret("credentials"))) {

@@ -67,7 +67,7 @@ expect 0 'version 0'
 run "$keep -t third sh -c 'cat /mnt/opt/plug-in'"
 is_loud /mnt/opt/plug-in
 [ -z "$output" ] || fail "$seen"
-for n in 1 2 3; do on $n sh -c 'mkdir -p opt/app/bin opt/app/plug-ins; echo echo rendered >opt/app/bin/render'; done
+for n in 1 2 3; do on $n sh -c 'mkdir -p opt/app/bin opt/app/plug-ins; echo "[ -e /mnt/opt/app/settings ] && echo rendered || echo plain" >opt/app/bin/render'; done
 for n in 1 2; do on $n touch opt/app/plug-ins/glow opt/app/settings; done
 sleep 2 # What has changed since a job began is not compared.
 for use in 'ls /mnt/opt/app/plug-ins' 'sh /mnt/opt/app/bin/render'; do
@@ -75,5 +75,6 @@ for use in 'ls /mnt/opt/app/plug-ins' 'sh /mnt/opt/app/bin/render'; do
 	expect 0 ''
 	run "$keep -t third $use"
 	is_loud /mnt/opt/app
+	[ -z "$output" ] || fail "$seen"
 done
 within 10 no_keeper || fail "a keeper is left"
