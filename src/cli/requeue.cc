@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "cli/arguments.h"
@@ -25,6 +26,8 @@ struct Orders {
 
 struct Chosen {
   std::vector<ShotNeed> needs;
+  bool follows_attempt = false;  // Of the job, which may have left checkpoints.
+  std::string unqueued;          // Frames that were named, and that the job may yet come to.
 
   std::string names_of(std::initializer_list<ShotNeed::State> states) const {
     std::vector<ShotNeed> some;
@@ -35,10 +38,35 @@ struct Chosen {
   }
 };
 
+std::string name_unqueued(const Shot& shot, const std::vector<std::string>& names) {
+  std::vector<std::string> words;
+  for (const std::string& word : names) {
+    const frames::NamePattern pattern(word);
+    std::set<std::int64_t> left(pattern.frames().begin(), pattern.frames().end());
+    for (const ShotNeed& need : shot.needs) {
+      const auto [layer, first] = frames::NameParts::of(need.last.name);
+      if (layer == word) left.clear();
+      if (!first || layer != pattern.layer()) continue;
+      const auto count =
+          static_cast<std::int64_t>(std::clamp<std::uint64_t>(need.last.frames, 1, most_frames));
+      left.erase(left.lower_bound(*first), left.lower_bound(*first + count));
+    }
+    const std::vector<FrameNumber> numbers(left.begin(), left.end());
+    if (!numbers.empty()) words.push_back(pattern.layer() + '.' + describe_frames(numbers));
+  }
+  return fmt::to_string(fmt::join(words, " "));
+}
+
+bool is_garbled(std::string_view text) { return text.find("\uFFFD") != text.npos; }
+
+bool has_begun(const ShotNeed& need) { return need.last.attempt > 1 || !need.last.started.empty(); }
+
 Answer<Chosen> choose_needs(client::Client& cluster, JobId job, const std::vector<std::string>& names) {
   return read_shot(cluster, job).and_then([&](const Shot& shot) {
     return shot.select(names).map([&](const std::vector<const ShotNeed*>& meant) {
-      Chosen chosen;
+      const JobRecord& latest = shot.latest.record;
+      Chosen chosen{.follows_attempt = latest.attempt > 1};
+      if (!latest.is_settled()) chosen.unqueued = name_unqueued(shot, names);
       for (const ShotNeed* need : meant) chosen.needs.push_back(*need);
       return chosen;
     });
@@ -55,7 +83,10 @@ Answer<void> give_orders(client::Client& cluster, const Chosen& chosen, NeedOrde
   Answer<void> outcome;
   std::size_t unanswered = 0, failures = 0;
   for (const ShotNeed& need : chosen.needs) {
-    if (need.is_over() || (need.state == queued && !is_skip)) continue;
+    const bool is_lost = need.is_earlier && need.state == queued && need.process == Pid();
+    const bool may_have_work =
+        has_begun(need) || (chosen.follows_attempt && !is_lost && !need.last.output.empty());
+    if (need.is_over() || (need.state == queued && !is_skip && !may_have_work)) continue;
     const auto answered = [&, name = need.name()](const Answer<client::Done>& answer) {
       --unanswered;
       const bool has_ended = !answer && answer.error().error == Error::no_such_process;
@@ -73,9 +104,10 @@ Answer<void> give_orders(client::Client& cluster, const Chosen& chosen, NeedOrde
                     is_skip ? client::IfLost::repeat : client::IfLost::fail);
     };
     const Pid running_as{static_cast<std::uint32_t>(need.last.pid)};
-    if (is_skip && need.is_earlier && need.process == Pid()) {
+    if (is_lost) {
       ++unanswered;
-      answered(client::failure(Error::refused, "the job's new attempt has yet to queue it: try again then"));
+      answered(
+          client::failure(Error::unavailable, "the job's new attempt has yet to queue it: try again then"));
     } else if (need.is_earlier && need.state == running) {
       if (need.process != Pid() && need.process.number != running_as.number) order(need.process);
       order(running_as);
@@ -86,6 +118,59 @@ Answer<void> give_orders(client::Client& cluster, const Chosen& chosen, NeedOrde
   }
   while (unanswered != 0) cluster.wait();
   return outcome;
+}
+
+// A need does not know that it is the second of its name, so it is told by its output.
+Answer<std::vector<Redo>> redo_of_namesake(const Shot& shot, const ShotNeed& meant) {
+  const auto is_alike = [&](const ShotNeed& other) {
+    return &other != &meant && other.last.name == meant.last.name && other.last.output == meant.last.output;
+  };
+  if (meant.last.output.empty() || is_garbled(meant.last.output) ||
+      std::ranges::any_of(shot.needs, is_alike)) {
+    return client::failure(
+        Error::refused,
+        fmt::format("{} has no -o that tells it from the others of its name: '--redo {}' redoes them all",
+                    meant.name(), meant.last.name));
+  }
+  return std::vector{frames::redo_of_need(meant.last.name, meant.last.output)};
+}
+
+// The history only catches a word that means nothing, since it may lack needs that have receipts.
+Answer<std::vector<Redo>> redos_for_word(const Shot& shot, const std::string& word) {
+  const auto meant = shot.select({word});
+  if (!meant) return tl::unexpected(meant.error());
+  if (is_garbled(word)) return client::failure(Error::refused, "a name that is not UTF-8 cannot be redone");
+  const frames::NamePattern pattern(word);
+  std::vector<Redo> redos = frames::redos_for(pattern);
+  for (const ShotNeed* need : *meant) {
+    if (need->repeat != 1 && need->name() == word) return redo_of_namesake(shot, *need);
+    if (pattern.frames().empty() || frames::NameParts::of(need->last.name).layer != word) continue;
+    redos.push_back(frames::redo_of_layer(word));  // Such as "v1.2".
+    break;
+  }
+  return redos;
+}
+
+// `beauty.2` has the frame of `beauty.2~2` too. But while the need of just that name is unfinished, the other
+// is not given up with it.
+std::set<std::string> names_to_skip(const Chosen& chosen, const std::vector<std::string>& words) {
+  std::set<std::string> unfinished, meant;
+  for (const ShotNeed& need : chosen.needs) {
+    if (!need.is_over()) unfinished.insert(need.name());
+  }
+  std::vector<frames::NamePattern> others;
+  for (const std::string& word : words) {
+    if (unfinished.contains(word) && frames::NameParts::of(word).first) {
+      meant.insert(word);
+    } else {
+      others.emplace_back(word);
+    }
+  }
+  for (const ShotNeed& need : chosen.needs) {
+    const auto matches = [&](const frames::NamePattern& word) { return word.matches(need.name(), need.last.frames); };
+    if (std::ranges::any_of(others, matches)) meant.insert(need.name());
+  }
+  return meant;
 }
 
 int requeue_attempt(client::Client& cluster, Pid pid) {
@@ -153,16 +238,26 @@ Answer<void> requeue_named(client::Client& cluster, JobId job, const std::vector
 // ordered again in the job's next attempt.
 Answer<void> skip_named(client::Client& cluster, JobId job, const std::vector<std::string>& names) {
   using enum ShotNeed::State;
+  Answer<Chosen> chosen = choose_needs(cluster, job, names);
+  if (!chosen) return tl::unexpected(chosen.error());
+  // A namesake that is queued while we wait, such as the other eye's frame, was not meant.
+  const std::set<std::string> meant = names_to_skip(*chosen, names);
+  const std::string unqueued = chosen->unqueued;
   for (Duration pause = 50ms;; pause = std::min<Duration>(2 * pause, 1s)) {
-    const Answer<Chosen> chosen = choose_needs(cluster, job, names);
-    if (!chosen) return tl::unexpected(chosen.error());
+    std::erase_if(chosen->needs, [&](const ShotNeed& need) { return !meant.contains(need.name()); });
     const std::string left = chosen->names_of({queued, running, held}), missed = chosen->names_of({failed});
-    if (left.empty() && missed.empty()) return {};
+    if (left.empty() && missed.empty() && unqueued.empty()) return {};
+    if (left.empty() && missed.empty())
+      return client::failure(
+          Error::refused,
+          fmt::format("it has not queued {}, so only the others were skipped", unqueued));
     if (left.empty())
       return client::failure(Error::refused, missed + " had failed already, and cannot be skipped");
     if (pause == 800ms) warn("waiting for the end of " + printable(left));
     if (auto given = give_orders(cluster, *chosen, NeedOrder::Kind::skip); !given) return given;
     std::this_thread::sleep_for(pause);
+    chosen = choose_needs(cluster, job, names);
+    if (!chosen) return tl::unexpected(chosen.error());
   }
 }
 
@@ -170,11 +265,15 @@ Answer<std::vector<Redo>> find_redos(JobId job, const std::vector<std::string>& 
   if (names.empty()) return std::vector<Redo>();
   const auto cluster = client::Client::connect({.outwait_stalls = true});
   if (!cluster) return tl::unexpected(cluster.error());
-  return choose_needs(**cluster, job, names).map([](const Chosen& chosen) {
-    std::vector<Redo> redos;
-    for (const ShotNeed& need : chosen.needs) frames::add_redo(redos, need.last.name, need.last.frames);
-    return redos;
-  });
+  const Answer<Shot> shot = read_every_need(**cluster, job);
+  if (!shot) return tl::unexpected(shot.error());
+  std::vector<Redo> redos;
+  for (const std::string& word : names) {
+    const Answer<std::vector<Redo>> own = redos_for_word(*shot, word);
+    if (!own) return own;
+    redos.insert(redos.end(), own->begin(), own->end());
+  }
+  return redos;
 }
 
 }  // namespace vproc::cli

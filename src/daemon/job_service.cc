@@ -636,6 +636,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                                                                  : ClientLayout{}.output_files,
                   .has_result = request.layout.kinds[STDOUT_FILENO] == ClientLayout::Kind::result,
                   .attempt = request.has_attempts() ? job.attempt : 0,
+                  .is_automatic = !plan.begun_by,
                   .receipts = job.attempt != 0 ? plan.receipts : "",
                   .redos = plan.redos,
                   .added_to_path = has_added_to_path ? folder_of_need_ : "",

@@ -268,7 +268,7 @@ bool DeedChecks::remove_checkpoint(const Subject& need, Deed& deed) {
 }
 
 // A missing input may be why the frame was skipped, so each has a stamp of its own.
-std::optional<std::string> DeedChecks::path_of_mark(const Subject& need, std::string_view command) {
+std::optional<std::string> DeedChecks::stem_of_mark(const Subject& need, std::string_view command) {
   const auto stamps =
       stamp(need, {.files = need.files.inputs, .purpose = Purpose::inputs, .is_of_each = true});
   if (!stamps) return std::nullopt;
@@ -276,12 +276,15 @@ std::optional<std::string> DeedChecks::path_of_mark(const Subject& need, std::st
                      digest_of(stamps->value_or(std::string(no_stamps))));
 }
 
-std::optional<OrErrno<std::string>> DeedChecks::read_mark(const Subject& need, const std::string& path) {
+std::optional<OrErrno<std::string>> DeedChecks::read_mark(const Subject& need, const std::string& mark) {
+  const std::string path = seeks_earlier_mark_ ? mark.substr(0, mark.rfind('-')) : mark;
   if (!has_found_mark_) {
     const auto found = perform(need, [&] { return Io::stat(path, false, {}); });
     if (!found) return std::nullopt;
-    if (found->error != 0 || !S_ISREG(found->status.mode) || !is_users(found->status, need.self.job().uid))
+    if (found->error != 0 || !S_ISREG(found->status.mode) || !is_users(found->status, need.self.job().uid)) {
+      if (!std::exchange(seeks_earlier_mark_, true)) return read_mark(need, mark);
       return tl::unexpected(ENOENT);
+    }
     has_found_mark_ = true;
   }
   const auto text = perform(need, [&] { return Io::load(path, NeedOrder::longest_names); });

@@ -57,9 +57,10 @@ class DeedChecks {
   bool remove_checkpoint(const Subject& need, Deed& deed);
 
   // A need that `vp skip` has ended leaves a *mark* beside its job's receipts, which holds NeedOrder::names.
-  // Its path is made of `command`, which is a digest, and of the stamps of its inputs.
-  std::optional<std::string> path_of_mark(const Subject& need, std::string_view command);
-  std::optional<OrErrno<std::string>> read_mark(const Subject& need, const std::string& path);
+  // Its path is "STEM-DIGEST", and in earlier releases was the stem alone. That is made of `command`, which
+  // is a digest, and of the stamps of its inputs.
+  std::optional<std::string> stem_of_mark(const Subject& need, std::string_view command);
+  std::optional<OrErrno<std::string>> read_mark(const Subject& need, const std::string& mark);
   bool write_mark(const Subject& need, const std::string& path, const std::string& names);
 
   // The digest of its inputs' stamps, with their links.
@@ -82,7 +83,7 @@ class DeedChecks {
   int next_descriptor_ = 1;
   std::string stamps_;
   bool seeks_earlier_receipt_ = false;
-  bool has_found_mark_ = false;
+  bool has_found_mark_ = false, seeks_earlier_mark_ = false;
 };
 
 // A shortage of ours is waited out, so that it makes no frame run again. `io` is then to be made anew.

@@ -27,6 +27,8 @@ class NamePattern {
   // `frames` is how many the need has, from the one in its name.
   bool matches(std::string_view name, std::uint64_t frames = 1) const;
   const std::string& word() const { return word_; }
+  const std::string& layer() const { return layer_; }  // These two are empty unless it has a list of frames.
+  const std::vector<FrameNumber>& frames() const { return frames_; }
   // What is wrong with the part that looks like a list of frames, if anything. It may still be a name.
   const std::string& mistake() const { return mistake_; }
 

@@ -8,6 +8,7 @@
 
 #include "base/callbacks.h"
 #include "frames/deed.h"
+#include "vproc/requeued.h"
 
 namespace vproc::frames {
 namespace {
@@ -68,6 +69,12 @@ void Outcomes::judge(const Vproc& process, Status status, const RunPtr& run) {
     hooks_.left_loose(process.job(), run->pledge.checkpoint);
   const Tenancy* tenancy = Kernel::tenancy_of(process);
   if (tenancy != nullptr && tenancy->attempt.or_blank().is_skipped) return run->done({});
+  // It has outlived its script, so no need is left to remove its checkpoint.
+  if (tenancy != nullptr && tenancy->is_spared && status == status_of_requeued()) {
+    local::Checkpoint request = run->pledge.checkpoint;
+    request.step = local::Checkpoint::Step::remove;
+    return files_.tend(process.job(), request, lifetime_.guard([run](const auto&) { run->done({}); }));
+  }
   if (gave_0) return check_outputs(process, run);
   if (!Terms::Reasons{.fail = true}.include(status)) return run->done({});
   conclude(process, run, /*has_failed=*/true);

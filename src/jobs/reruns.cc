@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <climits>
+
 #include "base/invariant.h"
 #include "frames/survivors.h"
 #include "jobs/request_ids.h"
@@ -54,8 +56,13 @@ void Reruns::find_latest(JobId job, Duration patience, const Ledger::Answer& don
 }
 
 void Reruns::resume(JobId job, const Resumer& caller, Resumed done) {
-  const auto is_too_long = [](const Redo& redo) { return redo.name.size() > longest_redone_name; };
-  if (caller.redos.size() > most_redos || std::ranges::any_of(caller.redos, is_too_long))
+  const auto is_malformed = [](const Redo& redo) {
+    return redo.name.size() > longest_redone_name || redo.output.size() > PATH_MAX || redo.step < 1;
+  };
+  std::size_t outputs_bytes = 0;
+  for (const Redo& redo : caller.redos) outputs_bytes += redo.output.size();
+  if (caller.redos.size() > most_redos || outputs_bytes > most_redos * longest_redone_name ||
+      std::ranges::any_of(caller.redos, is_malformed))
     return done(tl::unexpected(
         Refusal{Error::refused, fmt::format("--redo may name {} ranges of frames", most_redos)}));
   ledger_.get(job, resumers_patience, [=, this](Result<JobRecord> record) {

@@ -125,7 +125,7 @@ void Evictions::carry_out(Vproc& process, const NeedOrder& order, Done done) {
     const Lease& lease = tenancy->leases.front();
     // The job's next attempt runs again what has outlived its script.
     if (!is_skip && (tenancy->is_spared || (lease.terms.is_replaceable && process.ppid() != init_pid))) {
-      const Status fate = tenancy->is_spared ? Status::evicted() : status_of_requeued();
+      const Status fate = status_of_requeued();
       if (lease.fate && lease.fate != fate) return done(refusal("it is ending already"));
       const Terms::Eviction how = lease.terms.eviction.value_or(plain_requeue);
       if (!lease.fate) leases_.end(tenancy->hold, process.pid(), {fate, how.signal, how.grace});
@@ -134,7 +134,7 @@ void Evictions::carry_out(Vproc& process, const NeedOrder& order, Done done) {
     if (!lease.is_attempt && !is_skip)
       return done(refusal("it has none of --each, --retry and --hold, so nothing would queue it again"));
     if (!is_skip) return requeue(process, std::move(done));
-    if (tenancy->leases.front().is_attempt) {
+    if (lease.is_attempt && !tenancy->is_spared) {
       end(process, Duration::max());
       return done(MoveResult());
     }
@@ -157,7 +157,7 @@ void Evictions::carry_out(Vproc& process, const NeedOrder& order, Done done) {
   kernel_.requeue(process.job().uid, Pid{pproc.attempt()}, ended, NeedOrder{order.kind});
 }
 
-// For a need that is its own attempt.
+// For a need that is its own attempt, or an attempt that has outlived its need.
 void Evictions::skip_running(Pid need, const std::string& names) {
   Vproc& process = *kernel_.find(need);
   if (Kernel::has_died(process) || Kernel::tenancy_of(process) == nullptr || fate_of(process)) return;

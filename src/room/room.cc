@@ -170,10 +170,12 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   demand.reach.failed_on = request.failed_on;
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
-  if (std::string reason = obstacle(as_limited(demand), request.is_first); !reason.empty()) {
+  const bool is_unattended = process.job().is_automatic;
+  if (std::string reason = obstacle(as_limited(demand), request.is_first, is_unattended); !reason.empty()) {
     Demand least = demand;
     least.need.memory = 0;
-    if (obstacle(least, request.is_first).empty() && !memory_limits_->is_known(process)) return {};
+    if (obstacle(least, request.is_first, is_unattended).empty() && !memory_limits_->is_known(process))
+      return {};
     give_up(process, request.record(), Status::exited(1));
     return {State::failed, std::move(reason)};
   }
@@ -222,7 +224,8 @@ bool Room::lacks_only_memory(Demand demand) {
 }
 
 // Counts are checked only at first, so that an operator may lower one for a while without failing what waits.
-std::string Room::obstacle(const Demand& demand, bool is_first) {
+// The needs of an attempt that no user has asked for may have been waiting in the last one.
+std::string Room::obstacle(const Demand& demand, bool is_first, bool is_unattended) {
   const Need& need = demand.need;
   if (is_first && !need.counts.empty()) {
     const Counts totals = counts_in(roster_.view());
@@ -231,7 +234,7 @@ std::string Room::obstacle(const Demand& demand, bool is_first) {
       if (total == totals.end() && need.devices.contains(name)) continue;
       if (total == totals.end())
         return fmt::format("the farm has no {0}; 'vp count {0} N' says how many it has", name);
-      if (total->second < count)
+      if (total->second < count && !is_unattended)
         return fmt::format("it asks for {}={}, and the farm has {}", name, count, total->second);
     }
   }

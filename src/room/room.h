@@ -180,7 +180,7 @@ class Room final : private RoomKeeper {
   const Member* latest_of(NodeId node) const;
   Demand as_limited(Demand demand) const;
   bool lacks_only_memory(Demand demand);
-  std::string obstacle(const Demand& demand, bool is_first);
+  std::string obstacle(const Demand& demand, bool is_first, bool is_unattended = false);
   void review_queue(const ViewChange& change);
   void ask_matcher();
   void answer_surveys(const Result<Occupancy>& occupancy);

@@ -57,6 +57,8 @@ struct Wish {
   Box<std::string> misuse;      // What is wrong with its command line. It only says so, and counts as failed.
   Pid origin;                   // As in NeedFacts, once it has been enrolled.
   Box<std::string> skipped_as;  // NeedOrder::names, once it is to be skipped.
+  Box<std::string> redone;      // As frames::redos_of gives it, unless that is empty.
+  bool is_to_clear = false;     // It has been requeued, and has yet to remove its checkpoint.
   bool has_sought_mark = false;  // Of a skip in an earlier attempt of its job.
   bool has_sought_note = false;  // Of a kept frame, likewise.
 

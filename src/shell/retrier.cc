@@ -21,7 +21,8 @@ void Retrier::run() {
   using namespace frames;
   if (attempts().begun() == 0 && attempts().is<Ready>() &&
       (!settle_in() || !own_input_.open(services_.streams, *self_, state_.descriptors, wish_.input) ||
-       !is_to_do() || !is_wanted() || !has_first_stamps() || !has_seen_to_earlier_frame()))
+       !is_to_do() || !has_cleared_checkpoint() || !is_wanted() || !has_first_stamps() ||
+       !has_seen_to_earlier_frame()))
     return;
   follow_parent();
   pass_on_signals();
@@ -52,14 +53,13 @@ std::optional<std::string> Retrier::waits_for() const {
   return fmt::format("{} gave {}{}", command_words(), last.shell_code(), reason);
 }
 
-// Before its first attempt it has nothing to clear.
 bool Retrier::take_order(const NeedOrder& order) {
   using namespace frames;
   const bool is_skip = order.kind == NeedOrder::Kind::skip;
   if (is_skip ? attempts().is<Over>() : !attempts().may_be_requeued()) return false;
   if (wish_.terms.keeping.or_blank().left) return false;  // It is just going on with its frame.
   if (!is_skip && attempts().begun() == 0) {
-    disown_survivors_work();
+    start_afresh();
     return true;
   }
   if (attempts().is<Ready>()) checks_ = {};
@@ -308,6 +308,11 @@ void Retrier::on_woken_while_stopped() {
   answer_evictor();
   const std::optional<SignalInfo::Audience> audience = Kernel::sigstop_of(*self_);
   if (is_sending()) return;
+  if (wish_.skipped_as) {
+    if (attempts().is<frames::Running>()) collect_attempt();
+    if (attempts().is<frames::Clearing>()) clear();
+    if (attempts().is<frames::Skipping>()) return skip();
+  }
   const std::optional<vproc::Scope> heirs = audience ? heirs_of({.audience = *audience}) : std::nullopt;
   if (heirs && heirs != wish_.stopped_heirs) {
     wish_.stopped_heirs = heirs;
@@ -382,6 +387,7 @@ void Retrier::start_attempt() {
             .first_inputs = wish_.first_inputs,
             .dependence = wish_.dependence,
             .origin = wish_.origin,
+            .redone = wish_.redone,
             .failed_on = wish_.failed_on};
   // It looks when it has room.
   if (wish.deed && wish.number == 1 && !wish.terms.keeping.or_blank().left) wish.deed->outputs_before.reset();

@@ -119,6 +119,24 @@ void add_programs_own_need(const Vproc& self, std::span<const Text> command, roo
   need.tags.insert(usual->need.tags.begin(), usual->need.tags.end());
 }
 
+std::string as_listed(const State& state, const std::string& path) {
+  const std::string& folder = state.settings->folder.path;
+  const bool is_whole = path.empty() || path.starts_with('/');
+  return (is_whole ? path : fmt::format("{}/{}", folder == "/" ? "" : folder, path)).substr(0, PATH_MAX);
+}
+
+void note_redos(const Vproc& caller, const State& state, Wish& wish) {
+  const room::NeedLabels& labels = wish.labels.or_blank();
+  const FrameSpan chunk = labels.frames.value_or(FrameSpan{});
+  const std::string output = wish.files.outputs.empty() ? "" : as_listed(state, wish.files.outputs.front());
+  const Tenancy* outer = Kernel::tenancy_of(caller);
+  std::string redos =
+      frames::redos_of({labels.name, static_cast<std::uint64_t>(std::int64_t{chunk.last} - chunk.first + 1),
+                        output, outer != nullptr ? std::string_view(outer->redone.or_blank()) : ""},
+                       caller.job().redos);
+  if (!redos.empty()) wish.redone = std::move(redos);
+}
+
 // Whatever else a function or a builtin depends on is compared when it comes to use it.
 Dependence dependence_of(const State& state, std::string_view command, bool is_own) {
   if (is_own) return state.functions->find(command) != nullptr ? Dependence::folder : Dependence::none;
@@ -203,21 +221,18 @@ std::unique_ptr<Pproc> make_need(Process& process, room::NeedOptions options, st
             .dependence = dependence_of(state, command.front(), is_own)};
   wish.awaits_survivor = !process.self.job().overlapped.empty();
   if (options.retries) wish.attempts.emplace(*options.retries, wish.terms.retry_on, options.holds);
+  if (!process.self.job().redos.empty()) note_redos(process.self, state, wish);
   if (!wish.files.outputs.empty()) {
     withhold_input(process, state);
-    const auto as_redone = [&](const std::string& digest) {
-      return digest.empty() ? digest
-                            : frames::as_redone(digest, process.self.job(), wish.labels.or_blank().name);
-    };
     const CommandDigest digest = digest_of_command(process, state, is_own);
-    wish.deed = frames::Deed{.digest = as_redone(digest.present),
-                             .earlier_digest = as_redone(digest.earlier),
-                             .has_log = has_log,
-                             .never_resumes = earlier.runs != 0};
+    wish.deed = frames::Deed{.digest = frames::as_redone(digest.present, wish.redone.or_blank()),
+                             .earlier_digest = frames::as_redone(digest.earlier, wish.redone.or_blank()),
+                             .has_log = has_log};
   }
   if (earlier.runs != 0) {
     wish.origin = earlier.origin;
     wish.number = earlier.runs + 1;
+    wish.has_asked = wish.is_to_clear = true;
     wish.seniority = room::seniority_of(process.self);  // It goes before those that have yet to run.
   }
   return make_waiter(process.services, {std::move(state), std::move(wish)});
@@ -271,13 +286,9 @@ std::optional<NeedFacts> Waiter::queued_need() const {
 
 NeedFacts Waiter::facts() const {
   const auto& [name, log, chunk] = wish_.labels.or_blank();
-  const auto absolute = [&folder = state_.settings->folder.path](const std::string& path) {
-    const bool is_whole = path.empty() || path.starts_with('/');
-    return (is_whole ? path : fmt::format("{}/{}", folder == "/" ? "" : folder, path)).substr(0, PATH_MAX);
-  };
-  NeedFacts facts{name, absolute(log), wish_.number, wish_.queued, wish_.need.cores, wish_.need.memory,
-                  chunk};
-  if (!wish_.files.outputs.empty()) facts.output = absolute(wish_.files.outputs.front());
+  NeedFacts facts{
+      name, as_listed(state_, log), wish_.number, wish_.queued, wish_.need.cores, wish_.need.memory, chunk};
+  if (!wish_.files.outputs.empty()) facts.output = as_listed(state_, wish_.files.outputs.front());
   facts.origin = wish_.origin != Pid() ? wish_.origin : self_->pid();
   facts.digest = digest();
   return facts;
@@ -360,6 +371,7 @@ bool Waiter::settle_in() {
 // It may stay stopped for hours, and must not die with another node than its parent's meanwhile.
 void Waiter::on_woken_while_stopped() {
   Shell::on_woken_while_stopped();
+  if (wish_.skipped_as) return skip();
   follow_parent();
 }
 
@@ -495,6 +507,7 @@ void Waiter::run() {
   if (!may_begin_here() || !settle_in() || !is_to_do() || !is_wanted() || !has_seen_to_earlier_frame() ||
       !may_ask_to_be_kept() || !has_compared_inputs())
     return;
+  if (has_room_here() && !has_cleared_checkpoint()) return;
   if (wish_.deed && has_room_here() && !checks_.prepare(as_subject(), *wish_.deed)) return;
   if (!has_stamped_kept_inputs() || !has_written_note() || !has_log_away()) return;
   std::set<std::string> avoided;
@@ -508,7 +521,8 @@ void Waiter::run() {
       place_, *self_,
       {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority, wish_.is_attempt,
        is_first, [this] { return record(); }, pipes, std::move(avoided), wish_.failed_on, wish_.terms});
-  if (answer.state == room::Room::Answer::State::waiting) return;
+  if (answer.state == room::Room::Answer::State::waiting)
+    return void(has_cleared_checkpoint());                    // Only now, so that it does not lose its turn.
   const bool was_put_back = wish_.record.take().has_value();  // The room answers for that attempt now.
   if (answer.state == room::Room::Answer::State::failed && !wish_.passed_over.empty())
     return fail(wish_.passed_over.back().why + ", and no other can meet the need", 1);
@@ -520,7 +534,7 @@ void Waiter::run() {
     return fail(answer.reason, 1);
   }
   if (is_outermost) open_way_back();
-  leave_mark_with_room();
+  leave_orders_with_room();
   tell_booking(is_outermost);
   for (const auto& [name, value] : room::variables_for(answer.devices)) export_variable(name, value);
   offer_checkpoint();

@@ -53,7 +53,8 @@ class Waiter : public Shell {
   std::string log_of_need() const;  // A shared `--log` of a kept frame, or empty.
   void skip();                      // It is called until the process has ended.
   bool is_held_up_by_survivor();    // See frames/survivors.h.
-  void disown_survivors_work();
+  void start_afresh();              // For a requeue of a need that has made no attempt.
+  bool has_cleared_checkpoint();
   frames::DeedChecks::Subject as_subject();
   std::vector<frames::Inherited> inherited();
   void follow_parent() { wish_.followed = services_.room.follow_parent(*self_, wish_.followed); }
@@ -81,7 +82,7 @@ class Waiter : public Shell {
   bool may_have_mark() const;
   bool knows_mark();
   void end_as_skipped(std::string_view names);
-  void leave_mark_with_room();
+  void leave_orders_with_room();
   bool may_begin_here();
   bool has_room_here() const;
   bool has_compared_inputs();

@@ -1,10 +1,12 @@
-// A Waiter's part in `vp skip`.
+// A Waiter's part in `vp skip` and `vp requeue`.
 #include "frames/redos.h"
+#include "shell/command_digest.h"
+#include "shell/run/process.h"
 #include "shell/waiter.h"
 
 namespace vproc::shell {
 
-// An attempt's parent has the order already. A need that has none, and is queued, is as good as requeued.
+// An attempt's parent has the order already.
 bool Waiter::take_order(const NeedOrder& order) {
   if (wish_.is_attempt) {
     self_->exit(Status::evicted());
@@ -14,35 +16,53 @@ bool Waiter::take_order(const NeedOrder& order) {
     checks_ = {};
     mark_.reset();
     self_->wake();
-  } else {
-    disown_survivors_work();
+  } else if (!wish_.skipped_as) {
+    start_afresh();
   }
   return true;
 }
 
-// For a requeue. The survivor is being ended, and has the same checkpoint.
-void Waiter::disown_survivors_work() {
-  if (wish_.awaits_survivor && wish_.deed) wish_.deed->never_resumes = true;
+// An earlier attempt of its job may have left it a checkpoint, or may be doing so now.
+void Waiter::start_afresh() {
+  if (!wish_.deed || self_->job().attempt < 2) return;
+  wish_.is_to_clear = true;
+  checks_ = {};
+  self_->wake();
 }
 
+bool Waiter::has_cleared_checkpoint() {
+  if (wish_.is_to_clear && wish_.deed && !checks_.remove_checkpoint(as_subject(), *wish_.deed)) return false;
+  wish_.is_to_clear = false;
+  return true;
+}
+
+// An attempt needs its mark only if it outlives its script.
 bool Waiter::may_have_mark() const {
-  return !wish_.is_attempt && !self_->job().receipts.empty() && !wish_.labels.or_blank().name.empty();
+  return !self_->job().receipts.empty() && !wish_.labels.or_blank().name.empty();
 }
 
+// Two passes may have one name and one command. Their outputs tell them apart, or else their variables.
 bool Waiter::knows_mark() {
   if (mark_) return true;
-  const std::string& name = wish_.labels.or_blank().name;
+  const room::NeedLabels& labels = wish_.labels.or_blank();
   std::string command;
   Writer out(command);
-  out(name, state_.settings->folder.path);
+  out(labels.name, state_.settings->folder.path);
   for (const Text& word : state_.arguments.list()) out(word.view());
-  mark_ =
-      checks_.path_of_mark(as_subject(), frames::as_redone(frames::digest_of(command), self_->job(), name));
-  return static_cast<bool>(mark_);
+  const std::optional<std::string> stem = checks_.stem_of_mark(
+      as_subject(), frames::as_redone(frames::digest_of(command), wish_.redone.or_blank()));
+  if (!stem) return false;
+  Process process(state_, *self_, services_);
+  const std::string variables =
+      wish_.files.outputs.empty() ? digest_of_command(process, state_, /*is_own=*/false).present : "";
+  std::string pass;
+  Writer{pass}(wish_.files.outputs, labels.frames, variables);
+  mark_ = *stem + '-' + frames::digest_of(pass);
+  return true;
 }
 
 bool Waiter::is_wanted() {
-  if (wish_.has_sought_mark || self_->job().attempt < 2 || !may_have_mark()) return true;
+  if (wish_.is_attempt || wish_.has_sought_mark || self_->job().attempt < 2 || !may_have_mark()) return true;
   if (!knows_mark()) return false;
   const auto names = checks_.read_mark(as_subject(), *mark_);
   if (!names) return false;
@@ -67,10 +87,11 @@ void Waiter::end_as_skipped(std::string_view names) {
 }
 
 // For a need whose command is about to take its place.
-void Waiter::leave_mark_with_room() {
-  if (!mark_) return;
+void Waiter::leave_orders_with_room() {
+  if (!mark_ && !wish_.redone) return;
   Tenancy tenancy = *Kernel::tenancy_of(*self_);
-  tenancy.skip_mark = *mark_;
+  if (mark_) tenancy.skip_mark = *mark_;
+  tenancy.redone = wish_.redone;
   Kernel::set_tenancy(*self_, std::move(tenancy));
 }
 

@@ -49,6 +49,8 @@ struct Redo {
   std::string name;  // A need's, or what comes before the number in it.
   std::int64_t first = 0, last = 0;
   ViewNumber asked_in = 0;  // Once it is in a plan. Unlike a count of redos, no restore takes it back.
+  std::int64_t step = 1;
+  std::string output;  // If it is set, only a need with this as its first -o is meant.
   auto operator<=>(const Redo&) const = default;
 };
 inline constexpr std::size_t most_redos = 2000;  // Over all a job's attempts.
@@ -72,6 +74,7 @@ struct Job {
   std::array<std::uint64_t, 2> clients_files{};
   bool has_result = false;    // That stdout is one: see ClientLayout.
   std::uint32_t attempt = 0;  // From 1 under `vp run --retry`, and otherwise 0.
+  bool is_automatic = false;  // No user has asked for this attempt.
   std::string receipts;       // If it has attempts: the folder that they share for `need -o`.
   std::vector<Redo> redos;    // Of this attempt and the earlier ones.
   std::string added_to_path;  // The folder of `need`, if the node that began it has put that on its PATH.

@@ -8,6 +8,7 @@
 #include "cli/process_tree.h"
 #include "frames/names.h"
 #include "frames/waits.h"
+#include "vproc/requeued.h"
 
 namespace vproc::cli {
 namespace {
@@ -17,6 +18,11 @@ using State = ShotNeed::State;
 
 bool is_settled_without_running(const Frame& entry) {
   return entry.state == "reused" || entry.state == "skipped";
+}
+
+bool was_requeued(const Frame& entry) {
+  return std::cmp_equal(entry.status.value_or(0), status_of_requeued().shell_code()) &&
+         entry.reason == status_of_requeued().reason();
 }
 
 // Of one need's entries, the greatest says how it stands.
@@ -121,6 +127,8 @@ std::vector<ShotNeed> NeedsOfAttempt::take(bool has_job_ended) {
       need.state = has_job_ended ? State::failed : last.state == "running" ? State::running : State::queued;
     } else if (is_alive && living->second.is_held) {
       need.state = State::held;
+    } else if (!has_job_ended && was_requeued(last)) {  // Its `need --each` may be stopped, or busy.
+      need.state = State::queued;
     } else {  // A need that is its own attempt has ended with that.
       const bool may_run = is_alive && (last.state == "enrolled" || last.pid != need.process.number);
       need.state = may_run ? State::queued : State::failed;

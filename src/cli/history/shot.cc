@@ -13,6 +13,8 @@ namespace {
 
 using client::Answer;
 
+enum class Depth : std::uint8_t { latest, in_detail, every_need };
+
 struct AttemptsNeeds {
   std::vector<ShotNeed> needs;
   std::vector<Gap> gaps;
@@ -87,17 +89,17 @@ Answer<std::future<AttemptsNeeds>> start_reading(client::Client& cluster, const 
   });
 }
 
-Answer<Shot> look_at_shot(client::Client& cluster, JobId job, bool in_detail) try {
+Answer<Shot> look_at_shot(client::Client& cluster, JobId job, Depth depth) try {
   const auto attempts = cluster.call(client::ListAttempts{job});
   if (!attempts) return tl::unexpected(attempts.error());
   auto listed = cluster.call(client::ListJobs{attempts->back().id});
   if (!listed) return tl::unexpected(listed.error());
   Shot shot{attempts->front().id, std::move(listed->rows.at(0))};
   const JobRecord& latest = shot.latest.record;
-  if (latest.successor) return look_at_shot(cluster, job, in_detail);
+  if (latest.successor) return look_at_shot(cluster, job, depth);
 
   const bool is_over = latest.is_settled();
-  const std::size_t counted = is_over && !in_detail ? 1 : attempts->size();
+  const std::size_t counted = is_over && depth == Depth::latest ? 1 : attempts->size();
   std::vector<std::future<AttemptsNeeds>> readings(counted);  // The latest first, though it is begun last.
   for (std::size_t age = counted; age-- > 0;) {
     auto reading = start_reading(cluster, age == 0 ? latest : attempts->at(attempts->size() - 1 - age));
@@ -108,16 +110,16 @@ Answer<Shot> look_at_shot(client::Client& cluster, JobId job, bool in_detail) tr
   shot.needs = std::move(own.needs);
   shot.gaps = std::move(own.gaps);
   if (shot.latest.waiting_for.empty()) shot.latest.waiting_for = std::move(own.wait);
-  if (latest.is_owed_rerun() ||
-      (latest.ended && latest.awaits_successor())) {  // All its needs are about to be an earlier attempt's.
+  // All its needs are about to be an earlier attempt's.
+  if (latest.is_owed_rerun() || (latest.ended && latest.awaits_successor())) {
     std::vector<ShotNeed> ended = std::exchange(shot.needs, {});
     add_earlier_needs(shot.needs, {std::move(ended), true, latest.is_lost()});
   }
   bool may_lack_earlier = false;
   for (std::size_t age = 1; age < counted; ++age) {
     AttemptsNeeds earlier = readings[age].get();
-    add_earlier_needs(
-        shot.needs, {std::move(earlier.needs), !is_over, attempts->at(attempts->size() - 1 - age).is_lost()});
+    add_earlier_needs(shot.needs, {std::move(earlier.needs), !is_over || depth == Depth::every_need,
+                                   attempts->at(attempts->size() - 1 - age).is_lost()});
     may_lack_earlier |= std::ranges::count(earlier.gaps, Gap::Kind::sure, &Gap::kind) != 0;
   }
   // The latest attempt comes to every need that counts, so it makes up for these.
@@ -130,10 +132,10 @@ Answer<Shot> look_at_shot(client::Client& cluster, JobId job, bool in_detail) tr
   return client::failure(Error::refused, error.what());
 }
 
-Answer<Shot> await_shot(client::Client& cluster, JobId any_attempt, bool in_detail) {
+Answer<Shot> await_shot(client::Client& cluster, JobId any_attempt, Depth depth) {
   Answer<Shot> shot;
   await_pending([&] {
-    shot = look_at_shot(cluster, any_attempt, in_detail);
+    shot = look_at_shot(cluster, any_attempt, depth);
     return !shot || std::ranges::none_of(shot->gaps, &Gap::is_pending);
   });
   return shot;
@@ -171,11 +173,15 @@ int Shot::report_gaps() const {
 }
 
 Answer<Shot> read_shot(client::Client& cluster, JobId any_attempt) {
-  return await_shot(cluster, any_attempt, /*in_detail=*/false);
+  return await_shot(cluster, any_attempt, Depth::latest);
 }
 
 Answer<Shot> read_shot_in_detail(client::Client& cluster, JobId any_attempt) {
-  return await_shot(cluster, any_attempt, /*in_detail=*/true);
+  return await_shot(cluster, any_attempt, Depth::in_detail);
+}
+
+Answer<Shot> read_every_need(client::Client& cluster, JobId any_attempt) {
+  return await_shot(cluster, any_attempt, Depth::every_need);
 }
 
 }  // namespace vproc::cli

@@ -24,5 +24,7 @@ struct Shot {
 client::Answer<Shot> read_shot(client::Client& cluster, JobId any_attempt);
 // Even after the job's end, a need that has a receipt then has the attempt that earned it.
 client::Answer<Shot> read_shot_in_detail(client::Client& cluster, JobId any_attempt);
+// The same, and those of earlier attempts that the latest never came to.
+client::Answer<Shot> read_every_need(client::Client& cluster, JobId any_attempt);
 
 }  // namespace vproc::cli
