@@ -345,7 +345,8 @@ Task read_own_terminal(Syscall& call);
 Task write_own_terminal(Syscall& call);
 Task finish_handing_over(Syscall& call, Pgid continued);  // Answers nothing.
 Task open(Syscall& call, int path_index);
-bool opens_submitted_script(const Syscall& call);  // These two are in submitted_script.cc.
+bool opens_submitted_script(const Syscall& call);  // These three are in submitted_script.cc.
+Task lock_script_itself(Syscall& call);
 Task open_submitted_script(Syscall& call);
 Task prepare_for_session(Syscall& call);  // It may have the call made again.
 

@@ -451,6 +451,8 @@ Task await_other_machine(Syscall& call, Sought lock) {
 Task flock(Syscall& call) {
   call.process.first_openings.drop_closed();
   const int how = call.int_arg(1) & ~LOCK_NB;
+  if (how == LOCK_EX || how == LOCK_SH) co_await lock_script_itself(call);
+  if (call.is_answered()) co_return;
   if (how == LOCK_EX || how == LOCK_SH) co_await go_to_locked_pipe(call);
   if (call.is_answered()) co_return;
   Locked file;
