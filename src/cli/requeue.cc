@@ -167,7 +167,9 @@ std::set<std::string> names_to_skip(const Chosen& chosen, const std::vector<std:
     }
   }
   for (const ShotNeed& need : chosen.needs) {
-    const auto matches = [&](const frames::NamePattern& word) { return word.matches(need.name(), need.last.frames); };
+    const auto matches = [&](const frames::NamePattern& word) {
+      return word.matches(need.name(), need.last.frames);
+    };
     if (std::ranges::any_of(others, matches)) meant.insert(need.name());
   }
   return meant;
@@ -248,9 +250,8 @@ Answer<void> skip_named(client::Client& cluster, JobId job, const std::vector<st
     const std::string left = chosen->names_of({queued, running, held}), missed = chosen->names_of({failed});
     if (left.empty() && missed.empty() && unqueued.empty()) return {};
     if (left.empty() && missed.empty())
-      return client::failure(
-          Error::refused,
-          fmt::format("it has not queued {}, so only the others were skipped", unqueued));
+      return client::failure(Error::refused,
+                             fmt::format("it has not queued {}, so only the others were skipped", unqueued));
     if (left.empty())
       return client::failure(Error::refused, missed + " had failed already, and cannot be skipped");
     if (pause == 800ms) warn("waiting for the end of " + printable(left));
