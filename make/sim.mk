@@ -34,6 +34,7 @@ sim-costs: vpsim
 	@$(VPSIM) scenarios sim/scenarios/costs.txt --from 1 --runs 1
 
 plants: vpsim
+	cmake --build $(BUILD) --target jobs_test
 	sim/plants/run --jobs $(JOBS) --build $(BUILD)
 
 models-long:

@@ -210,7 +210,11 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
           },
           [&](const local::Follow& follow) { reply->paths = follow.paths; },
           [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
-          [&](const local::Claim&) { reply = tl::unexpected(ENOSYS); },
+          [&](const local::Claim& claim) {
+            const std::shared_ptr<Disk::Inode> made = disk_for(claim.path).find(claim.path);
+            if (made == nullptr) return disk_for(claim.path).create(claim.path)->write(0, claim.claimant);
+            if (claim.claimant.empty() || made->bytes != claim.claimant) reply = tl::unexpected(EEXIST);
+          },
           [&](const local::AppendToLog&) { reply = tl::unexpected(ENOSYS); },
           [&](const local::ReadLog&) { reply = tl::unexpected(ENOSYS); }, [](const local::Checkpoint&) {},
           [](const local::ProvideFolder&) {},

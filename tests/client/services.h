@@ -4,6 +4,7 @@
 #include <map>
 
 #include "daemon/client_services.h"
+#include "jobs/receipts.h"
 #include "memory_book.h"
 #include "node/turn_store.h"
 #include "sim/cluster/cluster.h"
@@ -15,6 +16,8 @@ namespace vproc::test {
 struct Outside : Shelf {
   sim::Disk disk;
   bool clients_exist = false;  // For a node that is asked to look for one on its machine.
+  bool keeps_receipts = false;
+  std::map<NodeId, Duration> clock_errors;
 };
 
 struct Services {
@@ -25,7 +28,10 @@ struct Services {
         files(outside.disk, outside.disk, std::bind_front(&Node::submit, &node)),
         streams(node.roster(), node.timers(), node.post(), node.barrier(), kernel, files),
         ledger(node.roster(), node.timers(), node.post(), node.barrier(), kernel, store,
-               {.wall_clock = [&cluster] { return std::chrono::floor<WallTime>(cluster.now()); },
+               {.wall_clock =
+                    [&cluster, error = outside.clock_errors[node.roster().here()]] {
+                      return std::chrono::floor<WallTime>(cluster.now() + error);
+                    },
                 .has_client = [&outside](std::uint64_t) { return outside.clients_exist; }}),
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
         shell(node.timers(), streams, node.room(), nullptr,
@@ -39,6 +45,7 @@ struct Services {
     kernel.add_host(HostKind::shell, shell);
     kernel.hooks().wall_clock = [&cluster] { return cluster.now(); };
     clients.history().write_in(book);
+    if (outside.keeps_receipts) receipts.emplace(kernel, ledger, files);
   }
   ~Services() { kernel.destroy_pprocs(); }
 
@@ -53,12 +60,14 @@ struct Services {
   ScratchFolders scratch;
   MemoryBook book;
   ClientServices clients;
+  std::optional<Receipts> receipts;
 };
 
 class ServedCluster : public Outside, public sim::Cluster {
  public:
-  explicit ServedCluster(const sim::ClusterOptions& options)
-      : Cluster(options, [this](Node& node) { return std::make_shared<Services>(*this, *this, node); }) {}
+  explicit ServedCluster(const sim::ClusterOptions& options, Outside outside = {})
+      : Outside(std::move(outside)),
+        Cluster(options, [this](Node& node) { return std::make_shared<Services>(*this, *this, node); }) {}
   explicit ServedCluster(int nodes) : ServedCluster(sim::ClusterOptions{.nodes = nodes}) { await_ready(); }
 };
 

@@ -1,0 +1,1 @@
+vproc_test(jobs USES vproc_daemon vproc_sim_shells)
