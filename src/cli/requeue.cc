@@ -120,19 +120,22 @@ Answer<void> give_orders(client::Client& cluster, const Chosen& chosen, NeedOrde
   return outcome;
 }
 
-// A need does not know that it is the second of its name, so it is told by its output.
-Answer<std::vector<Redo>> redo_of_namesake(const Shot& shot, const ShotNeed& meant) {
-  const auto is_alike = [&](const ShotNeed& other) {
-    return &other != &meant && other.last.name == meant.last.name && other.last.output == meant.last.output;
-  };
-  if (meant.last.output.empty() || is_garbled(meant.last.output) ||
-      std::ranges::any_of(shot.needs, is_alike)) {
-    return client::failure(
-        Error::refused,
-        fmt::format("{} has no -o that tells it from the others of its name: '--redo {}' redoes them all",
-                    meant.name(), meant.last.name));
+// A need does not know which of its name it is, so it is told by its output. The first of a name that cannot
+// be told so is redone with the others, since no other word would mean it.
+Answer<std::vector<Redo>> redo_of_one(const Shot& shot, const ShotNeed& meant) {
+  bool has_namesake = false, has_own_output = !meant.last.output.empty() && !is_garbled(meant.last.output);
+  for (const ShotNeed& other : shot.needs) {
+    if (&other == &meant || other.last.name != meant.last.name) continue;
+    has_namesake = true;
+    has_own_output &= other.last.output != meant.last.output;
   }
-  return std::vector{frames::redo_of_need(meant.last.name, meant.last.output)};
+  if (has_own_output || meant.repeat == 1)
+    return std::vector{
+        frames::redo_of_need(meant.last.name, has_namesake && has_own_output ? meant.last.output : "")};
+  return client::failure(
+      Error::refused,
+      fmt::format("{} has no -o that tells it from the others of its name: '--redo {}' redoes them all",
+                  meant.name(), meant.last.name));
 }
 
 // The history only catches a word that means nothing, since it may lack needs that have receipts.
@@ -143,36 +146,12 @@ Answer<std::vector<Redo>> redos_for_word(const Shot& shot, const std::string& wo
   const frames::NamePattern pattern(word);
   std::vector<Redo> redos = frames::redos_for(pattern);
   for (const ShotNeed* need : *meant) {
-    if (need->repeat != 1 && need->name() == word) return redo_of_namesake(shot, *need);
+    if (need->is_alone_meant_by(word)) return redo_of_one(shot, *need);
     if (pattern.frames().empty() || frames::NameParts::of(need->last.name).layer != word) continue;
     redos.push_back(frames::redo_of_layer(word));  // Such as "v1.2".
     break;
   }
   return redos;
-}
-
-// `beauty.2` has the frame of `beauty.2~2` too. But while the need of just that name is unfinished, the other
-// is not given up with it.
-std::set<std::string> names_to_skip(const Chosen& chosen, const std::vector<std::string>& words) {
-  std::set<std::string> unfinished, meant;
-  for (const ShotNeed& need : chosen.needs) {
-    if (!need.is_over()) unfinished.insert(need.name());
-  }
-  std::vector<frames::NamePattern> others;
-  for (const std::string& word : words) {
-    if (unfinished.contains(word) && frames::NameParts::of(word).first) {
-      meant.insert(word);
-    } else {
-      others.emplace_back(word);
-    }
-  }
-  for (const ShotNeed& need : chosen.needs) {
-    const auto matches = [&](const frames::NamePattern& word) {
-      return word.matches(need.name(), need.last.frames);
-    };
-    if (std::ranges::any_of(others, matches)) meant.insert(need.name());
-  }
-  return meant;
 }
 
 int requeue_attempt(client::Client& cluster, Pid pid) {
@@ -243,7 +222,8 @@ Answer<void> skip_named(client::Client& cluster, JobId job, const std::vector<st
   Answer<Chosen> chosen = choose_needs(cluster, job, names);
   if (!chosen) return tl::unexpected(chosen.error());
   // A namesake that is queued while we wait, such as the other eye's frame, was not meant.
-  const std::set<std::string> meant = names_to_skip(*chosen, names);
+  std::set<std::string> meant;
+  for (const ShotNeed& need : chosen->needs) meant.insert(need.name());
   const std::string unqueued = chosen->unqueued;
   for (Duration pause = 50ms;; pause = std::min<Duration>(2 * pause, 1s)) {
     std::erase_if(chosen->needs, [&](const ShotNeed& need) { return !meant.contains(need.name()); });

@@ -53,6 +53,10 @@ std::string ShotNeed::name() const {
   return repeat == 1 || last.name.empty() ? last.name : fmt::format("{}~{}", last.name, repeat);
 }
 
+bool ShotNeed::is_alone_meant_by(const std::string& word) const {
+  return word.starts_with(last.name) && name() == word && (repeat != 1 || frames::NameParts::of(word).first);
+}
+
 // In an earlier release's lines, a retry belongs to the last need that was like it.
 std::string NeedsOfAttempt::identify(const Frame& entry) {
   if (!entry.need.empty()) return entry.need;

@@ -31,6 +31,8 @@ struct ShotNeed {
       false;  // `last` is of an earlier attempt of the job, and `process` of the latest to have it.
 
   std::string name() const;  // With `~2` for a repeat. Empty if it has none.
+  // `beauty.2` is one need, and not `beauty.2~2` as well. A plain `beauty` is a layer too.
+  bool is_alone_meant_by(const std::string& word) const;
   std::string name_or_command() const { return last.name.empty() ? last.command : name(); }
   std::string_view state_name() const { return state_names.at(static_cast<std::size_t>(state)); }
   bool is_over() const { return state >= State::done; }

@@ -146,6 +146,12 @@ Answer<Shot> await_shot(client::Client& cluster, JobId any_attempt, Depth depth)
 Answer<std::vector<const ShotNeed*>> Shot::select(const std::vector<std::string>& names) const {
   std::vector<bool> is_meant(needs.size());
   for (const std::string& word : names) {
+    const auto one =
+        std::ranges::find_if(needs, [&](const ShotNeed& need) { return need.is_alone_meant_by(word); });
+    if (one != needs.end()) {
+      is_meant[one - needs.begin()] = true;
+      continue;
+    }
     const frames::NamePattern pattern(word);
     bool means_any = false;
     for (std::size_t i = 0; i < needs.size(); ++i) {
