@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-vproc_library(etcd USES vproc_membership OpenSSL::SSL libnghttp2.a Threads::Threads)
+vproc_library(etcd USES vproc_membership vproc_net OpenSSL::SSL libnghttp2.a Threads::Threads)

@@ -12,6 +12,8 @@
 #include <boost/asio/write.hpp>
 #include <regex>
 
+#include "net/socket.h"
+
 namespace vproc::etcd {
 
 namespace asio = boost::asio;
@@ -37,23 +39,38 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
     return error == asio::error::not_connected;
   }
 
-  void call(const Request& request, std::function<void(Outcome)> done) {
-    done_ = std::move(done);
-    session_.call(request);
-    if (socket_.is_open()) {
-      write();
-    } else {
-      resolve();
-    }
+  bool is_blocked() {
+    const net::Progress progress = net::progress_of(socket_.native_handle());
+    return progress.is_connecting || progress.is_resending;
   }
 
-  // Returns the callback of the call that this cuts short, if any.
-  std::function<void(Outcome)> close() {
+  Duration silence() const { return awaited_since_ ? net::now() - *awaited_since_ : Duration(); }
+
+  StreamId call(const Request& request, std::function<void(Outcome)> done) {
+    const StreamId stream = session_.call(request);
+    pending_[stream] = std::move(done);
+    if (!awaited_since_) awaited_since_ = net::now();
+    if (!std::exchange(has_begun_, true)) resolve();
+    write();
+    return stream;
+  }
+
+  void cancel(StreamId stream) {
+    if (pending_.erase(stream) == 0 || closed_) return;
+    session_.cancel(stream);
+    write();
+  }
+
+  void close() {
     closed_ = true;
     resolver_.cancel();
     error_code ignored;
     socket_.close(ignored);
-    return std::exchange(done_, nullptr);
+  }
+
+  void abandon() {
+    pending_.clear();
+    close();
   }
 
  private:
@@ -110,12 +127,13 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
   }
 
   void converse() {
+    is_conversing_ = true;
     write();
     read();
   }
 
   void write() {
-    if (!output_.empty()) return;
+    if (!is_conversing_ || !output_.empty()) return;
     output_ = session_.take_output();
     if (output_.empty()) return;
     const auto written = then([this](std::size_t) {
@@ -137,6 +155,7 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
       write();
       read();
       report();
+      awaited_since_ = pending_.empty() ? std::nullopt : std::optional(net::now());
     });
     if (tls_) {
       tls_->async_read_some(asio::buffer(input_), heard);
@@ -146,13 +165,16 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
   }
 
   void report() {
-    if (auto outcome = session_.take_outcome(); outcome && done_)
-      std::exchange(done_, nullptr)(std::move(*outcome));
+    while (auto outcome = session_.take_outcome()) {
+      if (const auto call = pending_.extract(outcome->first)) call.mapped()(std::move(outcome->second));
+    }
   }
 
   // A whole answer counts, even if the member's last words follow it.
   void fail(const std::string& why) {
-    if (const auto done = close()) done(session_.take_outcome().value_or(tl::unexpected(why)));
+    close();
+    report();
+    while (!pending_.empty()) pending_.extract(pending_.begin()).mapped()(tl::unexpected(why));
   }
 
   Endpoint endpoint_;
@@ -163,22 +185,29 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
   GrpcSession session_;
   std::array<char, 8192> input_{};
   std::string output_;  // Empty unless a write is under way.
-  std::function<void(Outcome)> done_;
-  bool closed_ = false;
+  std::map<StreamId, std::function<void(Outcome)>> pending_;
+  std::optional<Instant> awaited_since_;
+  bool has_begun_ = false, is_conversing_ = false, closed_ = false;
 };
 
 Connection::Connection(asio::io_context& io, Endpoint endpoint, std::shared_ptr<asio::ssl::context> tls)
     : line_(std::make_shared<Line>(io, std::move(endpoint), std::move(tls))) {}
 
-Connection::~Connection() { line_->close(); }
+Connection::~Connection() { line_->abandon(); }
 
 bool Connection::takes_calls() const { return line_->takes_calls(); }
 
 bool Connection::is_connecting() const { return line_->is_connecting(); }
 
-void Connection::call(const Request& request, std::function<void(Outcome)> done) {
-  line_->call(request, std::move(done));
+bool Connection::is_blocked() const { return line_->is_blocked(); }
+
+Duration Connection::silence() const { return line_->silence(); }
+
+StreamId Connection::call(const Request& request, std::function<void(Outcome)> done) {
+  return line_->call(request, std::move(done));
 }
+
+void Connection::cancel(StreamId stream) { line_->cancel(stream); }
 
 std::optional<Endpoint> Endpoint::parse(const std::string& url) {
   std::smatch parts;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/timers.h"
 #include "etcd/grpc_session.h"
 
 namespace boost::asio::ssl {
@@ -33,14 +34,19 @@ class Connection {
   Connection(boost::asio::io_context& io, Endpoint endpoint, std::shared_ptr<boost::asio::ssl::context> tls);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
-  ~Connection();  // Drops the pending `done` uncalled.
+  ~Connection();  // Drops each pending `done` uncalled.
 
   // It listens between calls too, and so knows when the member has closed it.
   bool takes_calls() const;
   // Whether the member's machine has yet to accept the connection.
   bool is_connecting() const;
-  // One at a time. The first connects.
-  void call(const Request& request, std::function<void(Outcome)> done);
+  // Whether the kernel is trying in vain to get our bytes to that machine.
+  bool is_blocked() const;
+  // Since the member last sent anything, if a call has been made since or is still open. Otherwise 0.
+  Duration silence() const;
+  // Any number at a time. The first connects.
+  StreamId call(const Request& request, std::function<void(Outcome)> done);
+  void cancel(StreamId stream);  // Its `done` is dropped. It may have ended already.
 
  private:
   class Line;

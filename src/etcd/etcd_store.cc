@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "etcd/connection.h"
 #include "etcd/messages.h"
+#include "net/system.h"
 
 namespace vproc {
 namespace {
@@ -18,13 +19,36 @@ using namespace etcd;
 
 constexpr std::size_t attempts_per_call = 4;
 constexpr Duration time_to_connect = 50ms;  // A machine that is up does that at once, however busy etcd is.
+constexpr int longest_wait =
+    10;  // For a leader that is only slow, in timeouts. It gives up itself after 7 s.
+constexpr Duration longest_silence = 10s;  // Of a connection on which the kernel sees nothing wrong.
 constexpr Duration idle_limit = 3s;
 constexpr Duration search_pause = 1s;
 constexpr std::string_view no_space = "database space exceeded";  // Its code is also that of an overload.
 
+// One request to one member. Destroying it cancels the request.
+class Attempt {
+ public:
+  Attempt(std::shared_ptr<Connection> connection, const Request& request, std::function<void(Outcome)> done)
+      : connection_(std::move(connection)), stream_(connection_->call(request, std::move(done))) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() { connection_->cancel(stream_); }
+
+  const std::shared_ptr<Connection>& connection() const { return connection_; }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+  StreamId stream_;
+};
+
 // A member that is cut off, paused or without a leader does not refuse: it hangs for seconds. So a call that
 // has had no answer for a moment also goes to the next member, and the first answer counts. Earlier attempts
 // are left open, since a store that is merely slow would otherwise never be heard.
+//
+// But all calls end at one leader, so repeats only add to its work. A call that has reached it is not
+// repeated while it says that it leads, and no member knows a later term. And all calls to a member share one
+// connection, which outlasts them, since a busy etcd would never finish handshakes that were begun anew.
 //
 // Every job's end waits for a commit. So the few daemons that write keep a connection open, and keep it to
 // the leader, to which any other member would only pass the commit on. No answer depends on who we think
@@ -75,33 +99,38 @@ class EtcdStore final : public KeyedStore {
   void ask_if_led_from_here(std::function<void(bool)> done) override {
     const std::optional<std::size_t> member = options_.own_member;
     if (!member || is_cut()) return;
-    own_inquiry_ = connect(*member);
-    own_inquiry_->call(status_request(), [this, member, done = std::move(done)](const Outcome& status) {
-      std::unique_ptr<Connection> used = std::move(own_inquiry_);
-      if (status) keep(*member, std::move(used));
-      done(status && parse_leadership(*status));
-    });
+    own_inquiry_.emplace(connect(*member), status_request(),
+                         [this, done = std::move(done)](const Outcome& status) {
+                           own_inquiry_.reset();
+                           done(status && parse_leadership(*status));
+                         });
   }
 
  private:
   struct EtcdMember {
     Endpoint endpoint;
-    std::unique_ptr<Connection> idle;
-    std::unique_ptr<Connection> inquiry;  // Whether it leads.
-    std::string trouble;                  // What was last logged.
+    std::shared_ptr<Connection> connection;
+    std::unique_ptr<Attempt> inquiry;  // Whether it leads.
+    std::string trouble;               // What was last logged.
   };
   struct Leader {
     std::size_t member;
     std::uint64_t term;
+    Instant said_at;
+  };
+  struct Turn {
+    std::size_t member;
+    std::uint64_t term;                // The latest that we knew of when it began.
+    std::unique_ptr<Attempt> attempt;  // Null once failed.
   };
   using Done = std::function<void(const Result<std::string>& body, bool repeated)>;
   struct Call {
     explicit Call(asio::io_context& io) : timer(io) {}
     Request request;
     Done done;
-    std::size_t first_member = 0;
+    Instant began = net::now();
     asio::steady_timer timer;
-    std::vector<std::unique_ptr<Connection>> attempts;  // Null once failed.
+    std::vector<Turn> turns;
     Lifetime lifetime;
   };
   using CallIterator = std::list<Call>::iterator;
@@ -110,58 +139,94 @@ class EtcdStore final : public KeyedStore {
     const auto call = calls_.emplace(calls_.end(), io_);
     call->request = std::move(request);
     call->done = std::move(done);
-    call->first_member = preferred_;
-    attempt(call);
+    attempt(call, preferred_);
   }
 
-  void attempt(CallIterator call) {
-    const std::size_t turn = call->attempts.size();
-    const bool is_last = turn + 1 == attempts_per_call;
-    const std::size_t member = (call->first_member + turn) % members_.size();
-    auto& connection = call->attempts.emplace_back();
-    const auto give_up = [=, this] {
-      if (call->attempts[turn]) note_trouble(member, "no answer");
-      if (is_last) return finish(call, fail(Error::unavailable));
-      attempt(call);
-    };
+  void attempt(CallIterator call, std::size_t member) {
+    const std::size_t turn = call->turns.size();
+    call->turns.push_back({member, latest_term_});
     wait(call, time_to_connect, [=, this] {
-      const bool has_untried = !is_last && turn + 1 < members_.size();
-      if (has_untried && call->attempts[turn] && call->attempts[turn]->is_connecting()) return give_up();
-      wait(call, (is_last ? 2 * options_.timeout : options_.timeout) - time_to_connect, give_up);
+      const auto& open = call->turns[turn].attempt;
+      if (has_untried(call) && open && open->connection()->is_connecting()) return go_on(call);
+      const bool is_last = turn + 1 == attempts_per_call;
+      await_answer(call, (is_last ? 2 * options_.timeout : options_.timeout) - time_to_connect);
     });
 
     if (is_cut()) return;
-    connection = connect(member);
-    connection->call(call->request, [=, this](Outcome outcome) {
-      std::unique_ptr<Connection> used = std::move(call->attempts[turn]);
-      if (is_cut()) return;
-      if (outcome) {
-        // A call that began before the leader was found says nothing against it.
-        if (call->attempts.size() > 1) preferred_ = member;
-        keep(member, std::move(used));
-        return finish(call, std::move(*outcome));
+    call->turns[turn].attempt =
+        std::make_unique<Attempt>(connect(member), call->request, [=, this](Outcome outcome) {
+          call->turns[turn].attempt = nullptr;
+          if (is_cut()) return;
+          if (outcome) {
+            // A call that began before the leader was found says nothing against it.
+            if (call->turns.size() > 1) preferred_ = member;
+            members_[member].trouble.clear();
+            return finish(call, std::move(*outcome));
+          }
+          note_trouble(member, outcome.error());
+          if (outcome.error().ends_with(no_space)) return finish(call, fail(full));
+          // Go straight on to a member not yet tried. Those that were get time to elect a leader.
+          if (call->turns.size() == turn + 1 && has_untried(call)) attempt(call, after(member));
+        });
+  }
+
+  std::size_t after(std::size_t member) const { return (member + 1) % members_.size(); }
+
+  bool has_untried(CallIterator call) const {
+    return call->turns.size() < std::min(attempts_per_call, members_.size());
+  }
+
+  // At first only the member that has the call is asked who leads, which needs no other connection.
+  void await_answer(CallIterator call, Duration span) {
+    wait(call, span / 2, [=, this] {
+      const bool asks_all = net::now() - call->began > options_.timeout;
+      for (std::size_t member = 0; member < members_.size(); ++member) {
+        if (asks_all || member == call->turns.back().member) ask_if_leader(member);
       }
-      note_trouble(member, outcome.error());
-      if (outcome.error().ends_with(no_space)) return finish(call, fail(full));
-      // Go straight on to a member not yet tried. Those that were get time to elect a leader.
-      if (call->attempts.size() == turn + 1 && !is_last && turn + 1 < members_.size()) attempt(call);
+      wait(call, span / 2, [=, this] {
+        if (!is_with_leader(call)) return go_on(call);
+        if (net::now() - call->began < longest_wait * options_.timeout)
+          return await_answer(call, options_.timeout);
+        note_trouble(leader_->member, "no answer");
+        finish(call, fail(Error::unavailable));
+      });
     });
+  }
+
+  std::optional<std::size_t> present_leader() const {
+    const bool is_fresh = leader_ && net::now() - leader_->said_at < options_.timeout * 3 / 2;
+    return is_fresh && leader_->term == latest_term_ ? std::optional(leader_->member) : std::nullopt;
+  }
+
+  // What a member was given in an earlier term, it may have passed on to a leader that has since died.
+  bool is_with_leader(CallIterator call) const {
+    const std::optional<std::size_t> leader = present_leader();
+    return std::ranges::any_of(call->turns, [&](const Turn& turn) {
+      return turn.attempt && turn.member == leader && turn.term == latest_term_;
+    });
+  }
+
+  void go_on(CallIterator call) {
+    const Turn& last = call->turns.back();
+    const std::optional<std::size_t> leader = present_leader();
+    if (last.attempt && last.member != leader) note_trouble(last.member, "no answer");
+    if (call->turns.size() == attempts_per_call) return finish(call, fail(Error::unavailable));
+    attempt(call, leader.value_or(after(last.member)));
   }
 
   // Calls `then` after `delay`, unless the call has ended or begun another attempt than the one that it is
   // making.
   static void wait(CallIterator call, Duration delay, std::function<void()> then) {
     call->timer.expires_after(delay);
-    call->timer.async_wait(
-        call->lifetime.guard([call, attempts = call->attempts.size(),
-                              then = std::move(then)](boost::system::error_code cancelled) {
-          if (!cancelled && call->attempts.size() == attempts) then();
+    call->timer.async_wait(call->lifetime.guard(
+        [call, turns = call->turns.size(), then = std::move(then)](boost::system::error_code cancelled) {
+          if (!cancelled && call->turns.size() == turns) then();
         }));
   }
 
   void finish(CallIterator call, Result<std::string> body) {
     const std::function<void()> answer = [done = std::move(call->done), body = std::move(body),
-                                          repeated = call->attempts.size() > 1] { done(body, repeated); };
+                                          repeated = call->turns.size() > 1] { done(body, repeated); };
     calls_.erase(call);
     if (options_.deliver) {
       options_.deliver(answer);
@@ -170,15 +235,22 @@ class EtcdStore final : public KeyedStore {
     }
   }
 
-  std::unique_ptr<Connection> connect(std::size_t member) {
-    std::unique_ptr<Connection> idle = std::move(members_[member].idle);
-    if (idle && idle->takes_calls()) return idle;
-    return std::make_unique<Connection>(io_, members_[member].endpoint, tls_);
+  // TCP's own back-off would keep a connection silent long after the network has healed.
+  bool is_usable(const Connection& connection) const {
+    const Duration silence = connection.silence();
+    return connection.takes_calls() && silence < longest_silence &&
+           (silence < 2 * options_.timeout || !connection.is_blocked());
   }
 
-  void keep(std::size_t member, std::unique_ptr<Connection> connection) {
-    members_[member].trouble.clear();
-    members_[member].idle = std::move(connection);
+  std::shared_ptr<Connection> connect(std::size_t member) {
+    std::shared_ptr<Connection>& connection = members_[member].connection;
+    if (!connection || !is_usable(*connection))
+      connection = std::make_shared<Connection>(io_, members_[member].endpoint, tls_);
+    close_idle_later();
+    return connection;
+  }
+
+  void close_idle_later() {
     idle_timer_.expires_after(idle_limit);
     idle_timer_.async_wait(lifetime_.guard([this](boost::system::error_code cancelled) {
       if (!cancelled) close_idle();
@@ -186,39 +258,46 @@ class EtcdStore final : public KeyedStore {
   }
 
   void close_idle() {
+    if (!calls_.empty()) return close_idle_later();
     for (std::size_t member = 0; member < members_.size(); ++member) {
       members_[member].inquiry = nullptr;
-      if (member != preferred_ || !written_in_) members_[member].idle = nullptr;
+      if (member != preferred_ || !has_written_) members_[member].connection = nullptr;
     }
   }
 
   void note_write(std::uint64_t term) {
-    written_in_ = term;
-    const auto now = std::chrono::steady_clock::now();
+    has_written_ = true;
+    latest_term_ = term;
     const bool is_known = leader_ && leader_->term == term;
-    if ((is_known && leader_->member == preferred_) || members_.size() == 1 || now < next_search_) return;
-    next_search_ = now + search_pause;
+    if ((is_known && leader_->member == preferred_) || members_.size() == 1 || net::now() < next_search_)
+      return;
+    next_search_ = net::now() + search_pause;
     // Later, since whoever waits for this commit comes first.
     asio::post(io_, lifetime_.guard([this] {
-      for (std::size_t member = 0; member < members_.size() && !is_cut(); ++member) ask_if_leader(member);
+      for (std::size_t member = 0; member < members_.size(); ++member) ask_if_leader(member);
     }));
   }
 
   // A leader that was cut off may not know yet that it has been replaced, but its term gives it away.
   void ask_if_leader(std::size_t member) {
-    members_[member].inquiry = std::make_unique<Connection>(io_, members_[member].endpoint, tls_);
-    members_[member].inquiry->call(status_request(), [this, member](const Outcome& status) {
-      std::unique_ptr<Connection> used = std::move(members_[member].inquiry);
-      const auto term = status ? parse_leadership(*status) : std::nullopt;
-      if (!term || term < written_in_) return;
-      leader_ = {member, *term};
-      preferred_ = member;
-      keep(member, std::move(used));
-    });
+    if (is_cut()) return;
+    std::shared_ptr<Connection> connection = connect(member);
+    std::unique_ptr<Attempt>& inquiry = members_[member].inquiry;
+    if (inquiry && inquiry->connection() == connection) return;
+    inquiry = std::make_unique<Attempt>(
+        std::move(connection), status_request(), [this, member](const Outcome& status) {
+          members_[member].inquiry = nullptr;
+          if (leader_ && leader_->member == member) leader_.reset();
+          if (!status) return;
+          latest_term_ = std::max(latest_term_, parse_leaders_term(*status).value_or(0));
+          if (parse_leadership(*status) != latest_term_) return;
+          leader_ = {member, latest_term_, net::now()};
+          preferred_ = member;
+        });
   }
 
   void note_trouble(std::size_t member, const std::string& trouble) {
-    if (preferred_ == member) preferred_ = (member + 1) % members_.size();
+    if (preferred_ == member) preferred_ = after(member);
     if (std::exchange(members_[member].trouble, trouble) != trouble && options_.log) {
       options_.log(fmt::format("etcd at {}: {}", members_[member].endpoint.url, trouble));
     }
@@ -231,10 +310,11 @@ class EtcdStore final : public KeyedStore {
   std::shared_ptr<asio::ssl::context> tls_;
   std::vector<EtcdMember> members_;
   std::size_t preferred_ = 0;
-  std::optional<std::uint64_t> written_in_;  // The term of our last write.
+  bool has_written_ = false;
+  std::uint64_t latest_term_ = 0;
   std::optional<Leader> leader_;
-  std::unique_ptr<Connection> own_inquiry_;
-  std::chrono::steady_clock::time_point next_search_;
+  std::optional<Attempt> own_inquiry_;
+  Instant next_search_{};
   std::list<Call> calls_;
   asio::steady_timer idle_timer_;
   Lifetime lifetime_;

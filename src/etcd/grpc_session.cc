@@ -39,8 +39,9 @@ nghttp2_nv header(std::string_view name, std::string_view value) {
 
 struct GrpcSession::Callbacks {
   static Exchange* find(void* self, std::int32_t stream) {
-    Exchange& current = static_cast<GrpcSession*>(self)->exchange_;
-    return current.stream == stream ? &current : nullptr;
+    auto& exchanges = static_cast<GrpcSession*>(self)->exchanges_;
+    const auto found = exchanges.find(stream);
+    return found != exchanges.end() ? &found->second : nullptr;
   }
 
   static ssize_t fill_request(nghttp2_session*, std::int32_t stream, std::uint8_t* space, std::size_t size,
@@ -74,8 +75,9 @@ struct GrpcSession::Callbacks {
   }
 
   static int on_close(nghttp2_session*, std::int32_t stream, std::uint32_t, void* self) {
-    if (Exchange* exchange = find(self, stream))
-      static_cast<GrpcSession*>(self)->outcome_ = conclude(std::exchange(*exchange, {}));
+    GrpcSession& session = *static_cast<GrpcSession*>(self);
+    if (auto ended = session.exchanges_.extract(stream))
+      session.outcomes_.emplace_back(stream, conclude(std::move(ended.mapped())));
     return 0;
   }
 
@@ -117,7 +119,7 @@ GrpcSession::GrpcSession(std::string scheme, std::string authority)
 
 bool GrpcSession::takes_calls() const { return nghttp2_session_check_request_allowed(session_.get()) != 0; }
 
-void GrpcSession::call(const Request& request) {
+StreamId GrpcSession::call(const Request& request) {
   const std::array headers{header(":method", "POST"),
                            header(":scheme", scheme_),
                            header(":authority", authority_),
@@ -125,13 +127,27 @@ void GrpcSession::call(const Request& request) {
                            header("content-type", "application/grpc"),
                            header("te", "trailers")};
   const nghttp2_data_provider body{.read_callback = Callbacks::fill_request};
-  exchange_ = {
-      nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body, nullptr),
-      prefix_for(request.body.size()) + request.body};
-  if (exchange_.stream < 0) outcome_ = tl::unexpected<std::string>(nghttp2_strerror(exchange_.stream));
+  const StreamId stream =
+      nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body, nullptr);
+  if (stream < 0) {
+    outcomes_.emplace_back(stream, tl::unexpected<std::string>(nghttp2_strerror(stream)));
+  } else {
+    exchanges_[stream] = {prefix_for(request.body.size()) + request.body};
+  }
+  return stream;
 }
 
-std::optional<Outcome> GrpcSession::take_outcome() { return std::exchange(outcome_, std::nullopt); }
+void GrpcSession::cancel(StreamId stream) {
+  if (exchanges_.erase(stream) != 0)
+    nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, stream, NGHTTP2_CANCEL);
+}
+
+std::optional<std::pair<StreamId, Outcome>> GrpcSession::take_outcome() {
+  if (outcomes_.empty()) return std::nullopt;
+  std::pair<StreamId, Outcome> first = std::move(outcomes_.front());
+  outcomes_.pop_front();
+  return first;
+}
 
 std::string GrpcSession::take_output() {
   std::string output;

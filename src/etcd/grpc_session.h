@@ -1,6 +1,8 @@
-// The client's end of unary gRPC calls, one at a time, over HTTP/2. Bytes go in and come out: it does no I/O.
+// The client's end of unary gRPC calls over HTTP/2. Bytes go in and come out: it does no I/O.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,6 +20,8 @@ struct Request {
 // The body of a successful answer, or why there was none.
 using Outcome = tl::expected<std::string, std::string>;
 
+using StreamId = std::int32_t;
+
 class GrpcSession {
  public:
   GrpcSession(std::string scheme, std::string authority);
@@ -25,8 +29,9 @@ class GrpcSession {
   GrpcSession& operator=(const GrpcSession&) = delete;
 
   bool takes_calls() const;  // Not once the server has said that it is going away.
-  void call(const Request& request);
-  std::optional<Outcome> take_outcome();
+  StreamId call(const Request& request);
+  void cancel(StreamId stream);
+  std::optional<std::pair<StreamId, Outcome>> take_outcome();
 
   std::string take_output();
   // After an error the session is of no more use.
@@ -35,7 +40,6 @@ class GrpcSession {
  private:
   struct Callbacks;
   struct Exchange {
-    std::int32_t stream = 0;
     std::string request;
     std::size_t sent = 0;
     std::string answer;
@@ -43,8 +47,8 @@ class GrpcSession {
   };
 
   std::string scheme_, authority_;
-  Exchange exchange_;
-  std::optional<Outcome> outcome_;
+  std::map<StreamId, Exchange> exchanges_;
+  std::deque<std::pair<StreamId, Outcome>> outcomes_;
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_;
 };
 

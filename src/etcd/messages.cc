@@ -167,4 +167,11 @@ std::optional<std::uint64_t> parse_leadership(std::string_view body) {
   });
 }
 
+std::optional<std::uint64_t> parse_leaders_term(std::string_view body) {
+  return parse_answer<std::uint64_t>(body, [&](std::string_view header) {
+    const bool has_leader = number_in(body, StatusResponse::leader) != 0;
+    return has_leader ? std::optional(number_in(header, ResponseHeader::raft_term)) : std::nullopt;
+  });
+}
+
 }  // namespace vproc::etcd

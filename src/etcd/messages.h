@@ -37,5 +37,7 @@ std::optional<std::vector<Seat>> parse_member_list(std::string_view body);
 std::optional<std::uint64_t> parse_cluster(std::string_view body);  // The ID in any answer's header.
 // The term in which the member that gave this status leads. Empty if it does not.
 std::optional<std::uint64_t> parse_leadership(std::string_view body);
+// The term of the leader that it knows. Empty if it knows none.
+std::optional<std::uint64_t> parse_leaders_term(std::string_view body);
 
 }  // namespace vproc::etcd

@@ -38,7 +38,7 @@ std::optional<std::string> answer_in(const std::string& bytes) {
     session.take_output();
   }
   const auto outcome = session.take_outcome();
-  return outcome && *outcome ? std::optional(**outcome) : std::nullopt;
+  return outcome && outcome->second ? std::optional(*outcome->second) : std::nullopt;
 }
 
 TEST(BadAnswers, OnlyAWholeMessageWithGoodTrailersIsAnAnswer) {
