@@ -14,9 +14,11 @@ constexpr Duration slice = 500ms;
 // A roll this slow means that a node was silent for some of the slice, which is then given back. Parents
 // so get at least a slice after hearing of their lost children.
 constexpr Duration slow_roll = 300ms;
-// On an overloaded cluster every roll may be slow, and the job must still end. So this much of the slice is
-// kept, for the turns in which every node has answered.
-constexpr Duration least_spent = 20ms;
+// Every roll may be slow, and the job must still end. Its statuses climb its tree through the same queues as
+// the rolls, so the clock stops for a dozen times as long as the slowest of those has outlasted a slice.
+constexpr Duration longest_stop(Duration slowest_roll) {
+  return std::clamp<Duration>(12 * (slowest_roll - slice), 0s, 2min);
+}
 constexpr Duration ledger_patience = 10s;
 
 }  // namespace
@@ -29,6 +31,8 @@ struct Interrupts::Grace {
   Duration left;
   Timer timer;
   Instant roll_began{};
+  Duration slowest_roll{};  // The signal's own delivery counts as one.
+  Duration stopped_for{};
   bool is_to_be_recorded = false, is_recorded = false;
 };
 
@@ -43,11 +47,13 @@ void Interrupts::interrupt(const Order& order, std::function<void(Result<>)> del
   const Kill kill{.target = Scope::of(order.job),
                   .info = {.signal = static_cast<std::uint8_t>(order.signal), .uid = order.uid},
                   .interrupt = order.signal != 0};
-  kernel_.kill(order.id, kill, [this, order, delivered = std::move(delivered)](Result<> result) {
-    // A full queue spared some process the signal, which is no reason to spare it the SIGKILL.
-    if (result || result.error() == Error::queue_full) start_grace({order.job, order.uid}, order.grace);
-    delivered(result);
-  });
+  kernel_.kill(order.id, kill,
+               [this, order, began = timers_.now(), delivered = std::move(delivered)](Result<> result) {
+                 // A full queue spared some process the signal, which is no reason to spare it the SIGKILL.
+                 if (result || result.error() == Error::queue_full)
+                   start_grace({order.job, order.uid}, order.grace, timers_.now() - began);
+                 delivered(result);
+               });
 }
 
 // Invariant: if this node dies, the record says what is left to do. Until the signal is delivered it names a
@@ -59,10 +65,11 @@ void Interrupts::hang_up(JobRecord job) {
             [this, job](Result<>) { ledger_.attach(job, std::nullopt); });
 }
 
-void Interrupts::start_grace(Target target, Duration length) {
+void Interrupts::start_grace(Target target, Duration length, Duration delivery) {
   auto& grace = graces_[target];
   if (grace) return;
   grace = std::make_unique<Grace>(*this, target, length);
+  grace->slowest_roll = delivery;
   grace->timer.set(std::min(length, slice));
 }
 
@@ -98,9 +105,11 @@ void Interrupts::on_roll(Grace& grace, Result<> answer) {
   // No sooner, so that the end of a job that stops at once does not queue behind this in the store.
   if (!std::exchange(grace.is_to_be_recorded, true)) record_kill_after(target, grace.left);
 
-  if (timers_.now() - grace.roll_began >= slow_roll) {
+  const Duration took = timers_.now() - grace.roll_began;
+  grace.slowest_roll = std::max(grace.slowest_roll, took);
+  if (took >= slow_roll && grace.stopped_for < longest_stop(grace.slowest_roll)) {
     RARE("a silent node stops the grace");
-    grace.left -= least_spent;
+    grace.stopped_for += slice + took;
   } else {
     grace.left -= slice;
   }

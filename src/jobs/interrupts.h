@@ -43,7 +43,7 @@ class Interrupts {
     auto operator<=>(const Target&) const = default;
   };
 
-  void start_grace(Target target, Duration length);
+  void start_grace(Target target, Duration length, Duration delivery = {});
   void record_kill_after(Target target, Duration grace);
   void take_roll(Grace& grace);
   void on_roll(Grace& grace, Result<> answer);
