@@ -676,6 +676,22 @@ TEST_F(LedgerTest, ANoticeLeavesItsNodeWithTheJobsProcess) {
   EXPECT_EQ(get(others[2], job).value().exit_code(), 1);
 }
 
+TEST_F(LedgerTest, TheFarmsAllowanceStopsAUserWhoIsWithinTheirOwn) {
+  options.farm_bytes_at_once = 100'000;
+  options.farm_bytes_a_second = 10'000;
+  form();
+  const auto excess_of = [&](int user) {
+    return cluster->layers<Office>(others[2]).ledger.excess_of(Uid(user));
+  };
+  at(others[0], [](Office& office) { office.plan_to_keep = std::string(10'000, 'x'); });
+  for (int jobs = 0; jobs < 20; ++jobs) start(others[0], {});
+  cluster->run_for(1s);
+  EXPECT_EQ(excess_of(7), Excess::written);
+  EXPECT_EQ(excess_of(8), Excess::none);
+  cluster->run_for(20s);
+  EXPECT_EQ(excess_of(7), Excess::none);
+}
+
 TEST_F(LedgerTest, EveryNodeKnowsWhileAUsersRecordsAreBeyondTheirAllowance) {
   options.user_bytes_kept = 25'000;
   options.user_bytes_at_once = 100'000;

@@ -50,7 +50,9 @@ Excess Allowances::excess_of(Uid user) const {
 void Allowances::review() {
   const LedgerOptions& options = context_.options;
   const Instant now = context_.timers.now();
-  const std::size_t drained = options.user_bytes_a_second * ((now - last_review_) / 1ms) / 1000;
+  const std::size_t rate = std::min(options.user_bytes_a_second,
+                                    options.farm_bytes_a_second / std::max<std::size_t>(written_.size(), 1));
+  const std::size_t drained = rate * ((now - last_review_) / 1ms) / 1000;
   last_review_ = now;
   for (auto& [user, bytes] : written_) bytes -= std::min(bytes, drained);
   std::erase_if(written_, [](const auto& entry) { return entry.second == 0; });
@@ -67,8 +69,13 @@ void Allowances::review() {
   for (const auto& [user, bytes] : record_table_.current_weights()) {
     if (bytes > std::min(share, options.user_bytes_kept)) users[user] = Excess::kept;
   }
+  // Once the farm's allowance is spent, only those who have written little may go on.
+  std::size_t written_in_all = 0;
+  for (const auto& [user, bytes] : written_) written_in_all += bytes;
+  const std::size_t at_once =
+      written_in_all > options.farm_bytes_at_once ? options.farm_bytes_at_once / 64 : SIZE_MAX;
   for (const auto& [user, bytes] : written_) {
-    if (bytes > options.user_bytes_at_once) users[user] = Excess::written;
+    if (bytes > std::min(at_once, options.user_bytes_at_once)) users[user] = Excess::written;
   }
   const Shortages shortages{std::move(users), is_store_full_};
   if (std::exchange(told_, shortages) != shortages) tell(0);

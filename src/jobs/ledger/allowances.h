@@ -1,4 +1,4 @@
-// Keeps one user from filling the store, or the coordinators' memory, which would stop the whole cluster.
+// Keeps users from filling the store, or the coordinators' memory, which would stop the whole cluster.
 //
 // A job's start must not wait for a question. So the first coordinator watches what each user's records take
 // and how much of them is written, and tells every node while that is too much. Nodes then refuse that user
