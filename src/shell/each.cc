@@ -119,9 +119,10 @@ bool Each::queue_next(Process& process) {
     process.burn(command.back().size());
   }
   process.effort.add(options.files.inputs.size() + options.files.outputs.size());
+  // The needs that are queued must be able to fork, or none would ever end.
   const Result<Vproc*> forked = self_->fork(make_need(process, std::move(options), command, batch_.is_own,
                                                       is_new ? Batch::Requeued{} : batch_.requeued.at(place)),
-                                            {.has_need_to_run = true});
+                                            {.has_need_to_run = true, .leaves_places = !unfinished_.empty()});
   if (!forked) {
     // A signal comes first, or the node has just joined, or the job has all the processes that it may.
     services_.room.wake_soon(*self_);

@@ -177,7 +177,9 @@ struct ForkOptions {
   bool follows_sibling =
       false;  // With `place`: where the caller's previous child goes, if that is placed now too.
   bool has_need_to_run = false;  // It is a subshell whose commands include one.
-  std::uint32_t thread = 0;      // The caller's, if it is a real program.
+  // `limit_reached` already while the job has nearly all the processes that it may.
+  bool leaves_places = false;
+  std::uint32_t thread = 0;  // The caller's, if it is a real program.
 };
 
 inline constexpr std::uint16_t whole_farm = 0xffff;

@@ -1,5 +1,6 @@
 #include "vproc/calls/forks.h"
 #include "base/invariant.h"
+#include "vproc/process/job_sizes.h"
 
 namespace vproc {
 
@@ -67,6 +68,9 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
     parent = nullptr;
   const Presence& job = *caller.presence[Resident::in_job];
   if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
+  if (options.leaves_places &&
+      (job.is_nearly_full || JobSizes::is_nearly_full(job.members(), caller.job().max_processes)))
+    return fail(Error::limit_reached);
   if (const auto refusal = users_.refusal(*job.user, residents_.size())) return fail(*refusal);
   if (pid_supply_.holds_up(caller.pv.pid)) return fail(Error::unavailable);
   if (!tracker_.can_allocate()) tracker_.recover();

@@ -16,7 +16,7 @@ struct JobSizes::Share {
 struct JobSizes::Full {
   static constexpr std::string_view name = "JobFull";
   JobId job;
-  bool full;
+  bool full, is_nearly_full;
   ViewNumber view;
 };
 struct JobSizes::Ask {
@@ -39,7 +39,9 @@ JobSizes::JobSizes(const Roster& roster, Post& post, const Tracker& tracker, con
   post.on<Answer>([this](Incarnation from, const Answer& answer) { on(from.node, answer); });
   post.on<Full>([this](Incarnation, const Full& news) {
     Presence* job = presences_.find(Scope::of(news.job));
-    if (job != nullptr && news.view == roster_.view().number) job->full = news.full;
+    if (job == nullptr || news.view != roster_.view().number) return;
+    job->full = news.full;
+    job->is_nearly_full = news.is_nearly_full;
   });
 }
 
@@ -84,21 +86,25 @@ void JobSizes::review(JobId job, Tally& tally) {
     for (const auto& [node, share] : tally.recount.unanswered)
       post_.send(node, Ask{job, recounts_}, Urgency::prompt, Bearing::none());
   }
-  if (std::exchange(tally.full, full) == full) return;
+  const bool is_nearly = is_nearly_full(tally.total, tally.limit);
+  if (tally.full == full && tally.is_nearly_full == is_nearly) return;
+  tally.full = full;
+  tally.is_nearly_full = is_nearly;
   for (const NodeId node : tracker_.holders(leader_of(job), Role::job))
-    post_.send(node, Full{job, full, roster_.view().number});
+    post_.send(node, Full{job, full, is_nearly, roster_.view().number});
 }
 
 void JobSizes::on_joined(JobId job, NodeId node) {
   const auto tally = tallies_.find(job);
-  if (tally != tallies_.end() && tally->second.full) post_.send(node, Full{job, true, roster_.view().number});
+  if (tally != tallies_.end() && tally->second.is_nearly_full)
+    post_.send(node, Full{job, tally->second.full, true, roster_.view().number});
 }
 
 void JobSizes::on_view() {
   tallies_.clear();
   for (const auto& [scope, presence] : presences_.all()) {
     if (scope.kind != Scope::Kind::job) continue;
-    presence->full = false;
+    presence->full = presence->is_nearly_full = false;
     presence->reported_members = 0;
     changed(*presence);
   }

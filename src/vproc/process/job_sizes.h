@@ -21,6 +21,9 @@ class JobSizes {
   JobSizes(const Roster& roster, Post& post, const Tracker& tracker, const Presences& presences);
 
   void changed(Presence& job);
+  static bool is_nearly_full(std::uint64_t members, std::uint64_t limit) {
+    return members + (limit + 7) / 8 >= limit;
+  }
 
   // At the tracker.
   void on_joined(JobId job, NodeId node);
@@ -44,7 +47,7 @@ class JobSizes {
   struct Tally {
     Shares shares;
     std::uint64_t total = 0, limit = 0;
-    bool full = false;
+    bool full = false, is_nearly_full = false;
     Recount recount;
   };
   void on(NodeId from, const Share& share);

@@ -44,6 +44,7 @@ struct Presence : QueueHook {
   bool has_large_images = false;
   std::uint32_t reported_members = 0;
   std::uint32_t orphans = 0;
+  bool is_nearly_full = false;  // Its tracker says so.
   bool full = false;            // Its tracker says that it has all the processes it may.
   bool is_interrupted = false;  // It has had Ctrl-C, or the like, and its grace is running.
   Instant interrupted_at{};
