@@ -26,6 +26,10 @@ using client::Answer;
 // Giving up would hang the job up, and a stall of the cluster must kill nobody.
 const client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = true};
 constexpr Duration refusal_pause = 200ms;
+constexpr Duration slow_start = 15s;  // Longer than a verdict and an election of etcd's take.
+constexpr const char* awaits_record =
+    "waiting for the coordinators and their store (etcd) to record the job; their logs say what holds them "
+    "up";
 constexpr int prompt_refusals = 3, max_refusals = 50;
 constexpr Duration input_period = 250ms;
 constexpr Duration time_to_die = 80ms;  // With the answer's own patience, it leaves some of 300 ms.
@@ -219,6 +223,9 @@ int Foreground::run_attempts(client::StartJob request, Keys keys, client::Client
     request.has_terminal = self.devices_.lives_by_terminal();
     self.start_ = request;
     self.send_start();
+    self.after(slow_start, [&self] {
+      if (!self.job_ && !self.status_) warn(awaits_record);
+    });
     self.earlier_ = std::exchange(earlier, {});
     self.serve_earlier();
     if (request.may_overlap && self.run_until_overlap()) {
@@ -666,6 +673,10 @@ int start_detached(client::StartJob request) {
         },
         [&](Answer<Status> given) { answer = std::move(given); }, client::IfLost::fail);
   };
+  boost::asio::steady_timer patience(cluster.loop(), slow_start);
+  patience.async_wait([](boost::system::error_code cancelled) {
+    if (!cancelled) warn(awaits_record);
+  });
   for (send(); !job;) {
     if (prepared && !*prepared) return complain(final_no, prepared->error());
     if (!answer) cluster.wait();
