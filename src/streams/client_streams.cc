@@ -12,6 +12,7 @@
 #include "base/invariant.h"
 #include "streams/asides.h"
 #include "streams/byte_queue.h"
+#include "streams/output_window.h"
 #include "streams/own_appends.h"
 #include "streams/protocol.h"
 
@@ -35,6 +36,7 @@ class ClientStreams::Home {
       : devices_(devices), send_(std::move(send)) {}
 
   bool receive(std::string_view frame) {
+    output_window_.count(frame.size(), devices_.now());
     Reader in(frame);
     while (!in.rest().empty()) {
       const auto item = in.take<FrameToClient>();
@@ -69,7 +71,6 @@ class ClientStreams::Home {
   friend class ClientStreams;
   static constexpr std::size_t capacity = 128 << 10;
   static constexpr std::size_t bulk_capacity = 2 << 20;
-  static constexpr std::size_t all_credit = 4 << 20;
   // Less than a gateway waits before it lets the processes that are waiting for us end.
   static constexpr Duration least_freshness = 200ms;
 
@@ -234,8 +235,9 @@ class ClientStreams::Home {
     const bool has_failed = std::ranges::any_of(errors_, [](int error) { return error != 0; });
     if (has_failed) return {.is_closed = true};
     if (use_.foreground && (devices_.modes().local & TOSTOP) != 0) return {};
-    const auto bulk =
-        static_cast<std::uint32_t>((bulk_capacity - std::min(queued, bulk_capacity)) / askers_.size());
+    const std::size_t all_credit = output_window_.credit(devices_.now());
+    const auto bulk = static_cast<std::uint32_t>(
+        std::min(bulk_capacity - std::min(queued, bulk_capacity), all_credit) / askers_.size());
     if (queued >= capacity) return {.bulk_bytes = bulk};
     const std::size_t share =
         std::clamp<std::size_t>(all_credit / askers_.size(), standing_credit, chunk_size);
@@ -745,6 +747,7 @@ class ClientStreams::Home {
   bool serves_files_ = true;
   bool awaits_lock_ = false;
   Asides asides_;
+  OutputWindow output_window_;
   std::string frame_;
   absl::btree_map<Incarnation, Asker> askers_;
   absl::btree_map<RequestName, Answer>
