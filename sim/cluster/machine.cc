@@ -60,6 +60,7 @@ MembershipHooks Machine::membership_hooks() {
   };
   hooks.load = [this] {
     if (node_ == nullptr) return Load{};
+    node_->roster().set_late(membership_->load_hints().late.unpack());
     return node_->heartbeat(cluster_.options().balancing ? membership_->load_hints() : LoadHints{});
   };
   hooks.is_in_demand = [this] { return node_ != nullptr && node_->room().matcher().size() != 0; };
@@ -72,7 +73,7 @@ MembershipHooks Machine::membership_hooks() {
   };
   hooks.data_path.send = [this](NodeId to, std::string_view probe) {
     ++cluster_.path_probes_;
-    outbox_.push_back({to, false, wrap_path_probe(probe)});
+    outbox_.push_back({to, false, wrap_path_probe(probe, jumbo_frame)});
   };
   hooks.data_path.is_blocked = [this](NodeId to) { return cluster_.network().blocks_data(id_, to); };
   hooks.data_path.holds_nothing = [this] { return node_ && node_->kernel().is_dispensable(); };

@@ -219,6 +219,7 @@ MembershipThread::Hooks Daemon::membership_hooks() {
   };
   hooks.lease_extended = [this](bool had_lapsed) {
     if (had_lapsed) thawed_at_ = timers_.now();
+    if (services_) services_->node().roster().set_late(membership_->load_hints().late.unpack());
     fencing_.extend_lease(membership_->lease_end());
   };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
@@ -235,7 +236,7 @@ MembershipThread::Hooks Daemon::membership_hooks() {
 DataPathHooks Daemon::data_path_hooks() {
   DataPathHooks hooks;
   hooks.send = [this](NodeId to, std::string_view probe) {
-    fault_injector_.carry_data(to, wrap_path_probe(probe),
+    fault_injector_.carry_data(to, wrap_path_probe(probe, peers_.full_packet(to)),
                                [this, to](std::string_view packet) { peers_.send(to, packet); });
   };
   hooks.is_blocked = [this](NodeId node) {

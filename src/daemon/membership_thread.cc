@@ -304,6 +304,7 @@ void MembershipThread::stand_still_while_loop_hangs() {
     return !is_stopping_ && loop_watch_.is_hung(net::now(), steps_, nodes_per_core_);
   };
   if (!is_hung()) return;
+  membership_->announce_standstill();
   loan_->lend_after(0s);
   os::PriorityLoan::set(false);
   spdlog::error("this node's work has hung, so it stops its heartbeats to be declared dead");

@@ -31,6 +31,7 @@ NodeId Grid::corner(const Roster& roster, NodeId to, NodeId avoided) const {
   const auto will_do = [&](NodeId node) { return node != avoided && roster.accepts_work(node); };
   if (!will_do(in_column)) return will_do(in_row) ? in_row : no_node;
   if (!will_do(in_row)) return in_column;
+  if (roster.is_late(in_row) != roster.is_late(in_column)) return roster.is_late(in_row) ? in_column : in_row;
   const auto together = [&](NodeId a, NodeId b) {
     return roster.find(a)->machine == roster.find(b)->machine;
   };
@@ -43,7 +44,8 @@ Way Grid::zigzag(const Roster& roster, NodeId to, std::size_t attempt) const {
     return static_cast<NodeId>(row * side + column);
   };
   const auto will_do = [&](NodeId node) {
-    return node != roster.here() && node != to && roster.is_up(node) && !roster.is_suspect(node);
+    return node != roster.here() && node != to && roster.is_up(node) && !roster.is_suspect(node) &&
+           !roster.is_late(node);
   };
   for (std::size_t i = 0; i < side; ++i) {
     const std::size_t line = (other / side + other + attempt + i) % side;

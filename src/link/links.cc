@@ -20,8 +20,9 @@ constexpr std::uint32_t free_probes = 2;     // Enough to go round two silent co
 constexpr Duration search_pause = 250ms;
 constexpr Duration way_out_pause = 2s;
 constexpr std::size_t most_by_way_out = 32;  // Peers that are probed through it at a time.
-constexpr std::size_t small_probe = 16 << 10;
 constexpr Duration longest_usual_wait = 5s;
+constexpr Duration sparing_pause = 8s;  // Between probes of a peer that is late or a suspect.
+constexpr Duration look_at_spared = 250ms;
 constexpr Duration long_stall = 15s;
 constexpr Duration strain_span = 5s;
 
@@ -29,6 +30,8 @@ struct Piece {
   PacketKind kind;
   std::string bytes;
 };
+
+std::string padding(std::size_t size) { return std::string(std::min(size, jumbo_frame), '\0'); }
 
 // Even an empty piece takes room in the window, which therefore bounds memory at both ends.
 std::size_t cost_of(std::string_view piece) { return piece.size() + sizeof(Piece); }
@@ -50,6 +53,7 @@ struct Links::Peer {
   Way detour;               // One that answered when the usual way did not.
   Timer probe_timer;        // Set while anything is in flight, unless it has a `place`.
   Instant waiting_since{};  // For an acknowledgement, while anything is in flight.
+  Instant probed_at{};
   std::uint32_t silent_probes = 0;
   std::uint32_t searches = 0;
   std::size_t spent = 0;  // Of the ration, on those probes.
@@ -59,8 +63,10 @@ struct Links::Peer {
   std::uint64_t sent_before = 0;  // How many pieces had been sent before round `first_open`.
   Instant retry_direct{};
   Instant wary_until{};
-  Way shared;   // Taken by the first piece in flight, or by the latest probe.
-  Way doubted;  // The shared way that last kept us waiting,
+  Way taken;  // By the first piece that was sent since none was in flight, or by the latest resend.
+  bool has_lost_connection = false;  // Since then.
+  Way shared;                        // Taken by the first piece in flight, or by the latest probe.
+  Way doubted;                       // The shared way that last kept us waiting,
   Instant doubted_at{};
   bool is_blocked = false;  // and whether a node on one has said that it cannot pass our probes on.
   std::size_t toll = 0;     // What shared ways have cost, in small pieces, in the span that ends then.
@@ -170,7 +176,8 @@ void Links::flush() {
 
 // The probe makes the transport connect.
 void Links::connect_to(NodeId node) {
-  if (roster_.is_up(node)) emit(peer_at(node), PacketKind::probe, {}, 0);
+  if (roster_.is_up(node) && !roster_.is_late(node) && !roster_.is_suspect(node))
+    emit(peer_at(node), PacketKind::probe, {}, 0);
 }
 
 void Links::enqueue(Peer& peer, std::string batch) {
@@ -186,10 +193,10 @@ void Links::enqueue(Peer& peer, std::string batch) {
 void Links::retry_direct_way(Peer& peer) {
   if (timers_.now() < peer.retry_direct) return;
   peer.retry_direct = timers_.now() + options_.longest_back_off;
-  pay_for_probe(options_.piece_size);
+  pay_for_probe(jumbo_frame);
   pay_for_dial(peer.who.node);
   // Round 0 tests the way, and says nothing of losses.
-  emit(peer, PacketKind::probe, {}, 0, padding(options_.piece_size));
+  emit(peer, PacketKind::probe, {}, 0, padding(jumbo_frame));
 }
 
 void Links::fill_window(Peer& peer) {
@@ -228,11 +235,16 @@ Way Links::way_for_piece(const Peer& peer) const {
 
 void Links::send_piece(Peer& peer, std::size_t index, const Way& shared) {
   const Piece& piece = peer.queue[index];
-  emit(peer, piece.kind, shared.is_direct() ? peer.detour : shared, peer.acknowledged + index, piece.bytes);
-  if (index == 0) peer.shared = shared;
+  const Way& way = shared.is_direct() ? peer.detour : shared;
+  emit(peer, piece.kind, way, peer.acknowledged + index, piece.bytes);
+  if (index == 0) {
+    peer.shared = shared;
+    peer.taken = way;
+    peer.has_lost_connection = false;
+  }
   if (shared.is_direct()) return;
   RARE("link: piece goes by a shared way");
-  pay_toll(peer, piece.bytes.size());
+  if (index == peer.in_flight) pay_toll(peer, piece.bytes.size());  // A resend opens no connection.
   // With no suspects, it is the grid itself that has no corner for this pair, and that will last.
   if (shared.second != no_node && options_.grid.is_used(roster_) && roster_.suspects().none() &&
       may_explore())
@@ -282,6 +294,7 @@ void Links::end_silence(Peer& peer) {
 void Links::connection_lost(NodeId node) {
   for (const auto& peer : peers_) {
     if (peer == nullptr || (peer->who.node != node && peer->shared.first != node)) continue;
+    peer->has_lost_connection = true;
     // Only the first probe is hastened, or a refused connection would make us spin.
     if (peer->in_flight != 0 && peer->silent_probes == 0) peer->probe_timer.set(0s);
   }
@@ -290,6 +303,7 @@ void Links::connection_lost(NodeId node) {
 // The first probes never wait, nor take the last of the ration. Their number is bounded by that of pieces and
 // answers.
 void Links::on_silence(Peer& peer) {
+  if (is_spared(peer)) return set_loosely(peer.probe_timer, look_at_spared);
   if (peer.silent_probes >= free_probes && is_walled_off(peer)) way_out_timer_.set_within(way_out_pause);
   if (peer.silent_probes < free_probes || (line_.empty() && probes_.is_available())) return probe(peer);
   RARE("link: a probe waits for the ration");
@@ -297,6 +311,14 @@ void Links::on_silence(Peer& peer) {
   peer.place = {std::min(peer.silent_probes, patient_probes), ++last_ticket_};
   line_.emplace(*peer.place, peer.who.node);
   line_timer_.set_within(probes_.wait());
+}
+
+bool Links::is_spared(const Peer& peer) const {
+  const NodeId to = peer.who.node;
+  const bool has_a_loss = peer.silent_probes == 0 && (peer.has_lost_connection || !is_open(peer.taken));
+  const bool is_late = roster_.is_late(to) || roster_.is_late(roster_.here());
+  return (roster_.is_suspect(to) || (is_late && !has_a_loss)) &&
+         timers_.now() < std::max(peer.waiting_since, peer.probed_at) + sparing_pause;
 }
 
 void Links::leave_line(Peer& peer) {
@@ -320,6 +342,7 @@ void Links::probe(Peer& peer) {
     peer.sent_before = peer.acknowledged + peer.in_flight;
   }
   ++peer.round;
+  peer.probed_at = timers_.now();
   ++counters_.probes_sent;
   post_.recorder().note(Recorder::Kind::moment, "no acknowledgement", to, peer.silent_probes);
   if (!peer.shared.is_direct()) change_shared_way(peer);
@@ -337,10 +360,6 @@ void Links::probe(Peer& peer) {
   set_loosely(
       peer.probe_timer,
       std::min(patience_with(peer) / 2 * (1 << doublings), options_.longest_back_off) + extra_patience());
-}
-
-std::string Links::padding(std::size_t size) const {
-  return std::string(std::min(size, options_.piece_size), '\0');
 }
 
 bool Links::is_only_slow(const Peer& peer, NodeId hop) const {
@@ -365,15 +384,22 @@ void Links::doubt(Peer& peer, const Way& way) {
 std::vector<Way> Links::ways_to_probe(Peer& peer) {
   const NodeId to = peer.who.node;
   // No relay would reach a node that has crashed, and its many callers would all be connecting to them.
-  const bool seems_dead = roster_.is_suspect(to) && peer.silent_probes < patient_probes;
+  const bool seems_dead = roster_.is_suspect(to);
   std::vector<Way> ways(1);
   if (needs_dial(to) && (seems_dead || !may_explore())) {
     RARE("link: a probe keeps to the connections that there are");
     if (is_open(peer.doubted)) ways.front() = peer.doubted;
     if (ways.front().is_direct() || peer.silent_probes % 2 == 0) ways.front() = way_for_piece(peer);
   }
-  const bool patient = peer.silent_probes == 0 || seems_dead || is_only_slow(peer, to);
-  for (const Way& detour : patient ? std::vector{peer.detour} : detours_to(peer, peer.silent_probes)) {
+  std::vector<Way> detours{peer.detour};
+  if (seems_dead || roster_.is_late(to)) {
+    const bool tries_one = timers_.now() - peer.waiting_since >= sparing_pause && !hooks_.reaches(to);
+    if (tries_one) detours = {cheap_detour(roster_, options_.grid, to, peer.round)};
+    if (tries_one && detours.front().is_direct()) detours = {any_detour(roster_, to, peer.round)};
+  } else if (peer.silent_probes != 0 && !is_only_slow(peer, to)) {
+    detours = detours_to(peer, peer.silent_probes);
+  }
+  for (const Way& detour : detours) {
     if (!detour.is_direct() && detour != ways.front()) ways.push_back(detour);
   }
   return ways;
@@ -453,7 +479,7 @@ void Links::pay_for_dial(NodeId hop) {
 }
 
 std::size_t Links::pay_for_probe(std::size_t bytes) {
-  const std::size_t price = 1 + bytes / small_probe;
+  const std::size_t price = 1 + bytes / small_piece;
   probes_.spend(price);
   if (probes_.share_left() < 0.75) strained_until_ = timers_.now() + strain_span;
   return price;
@@ -475,9 +501,27 @@ void Links::answer(Peer& peer, const PacketHeader& probe) {
   }
 }
 
+// On one way nothing overtakes.
+bool Links::is_surely_lost(const Peer& peer, const Way& answered_by) const {
+  const NodeId hop = peer.taken.is_direct() ? peer.who.node : peer.taken.first;
+  const auto is_gone = [this](NodeId relay) { return !roster_.is_up(relay) || roster_.is_suspect(relay); };
+  return answered_by == peer.taken || peer.has_lost_connection || peer.is_blocked ||
+         peer.taken.has_any(is_gone) || hooks_.is_blocked(hop);
+}
+
+// Less than a KiB is free, since it costs no more than the probe did.
+bool Links::may_resend(const Peer& peer, const Way& answered_by) {
+  const std::size_t price = peer.bytes_in_flight >> 10;
+  if (price == 0 || is_surely_lost(peer, answered_by)) return true;
+  if (!resends_.is_available()) return false;
+  resends_.spend(price);
+  return true;
+}
+
 void Links::take_answer(Peer& peer, const PacketHeader& answer) {
   const bool fresh = answer.sequence >= peer.first_open && answer.sequence <= peer.round;
   const Way way = answer.way.reversed();
+  if (fresh && peer.acknowledged < peer.sent_before && !may_resend(peer, way)) return;
   const Way usual = shared_way_to(peer);
   const bool is_shared =
       !usual.is_direct() && !way.is_direct() && (way == usual || way == peer.doubted) && is_open(way);

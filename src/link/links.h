@@ -3,11 +3,15 @@
 // Silence usually means a busy peer, so it never causes a resend: it causes a probe, which is tiny, and only
 // an answer that shows a loss causes one. Later probes also go through other nodes, and data then takes the
 // way that answered, so a broken link between two healthy nodes costs under a second. Those probes are as
-// large as the data that waits, since a way may lose only large packets.
+// large as the data that waits, up to a jumbo frame, since a way may lose only large packets. One that takes
+// another way than the data may only have overtaken it, so the resends that follow are rationed.
 //
 // A connection costs as much as dozens of packets. So a peer to which we have none is reached by a *shared
 // way*, until it has been sent enough to be worth one. That is through the gateways of the two machines, or,
 // among very many machines, through a corner of the grid.
+//
+// A peer that the coordinators hear late, or not at all, is seldom probed and never dialed ahead of need. The
+// probes of a thousand callers would keep its queue full.
 //
 // On an overloaded farm every peer is silent, and looking for ways to all of them would keep it so. Probes
 // that are in vain are therefore rationed for the node as a whole, and so are the connections that probes
@@ -50,8 +54,9 @@ struct LinkOptions {
   std::size_t worth_a_connection = 32;         // So many small pieces
   Duration toll_span = 2s;                     // within this long.
 
-  Ration::Size probes{256, 25ms};  // In small probes. Those that find a loss are given back.
-  Ration::Size dials{32, 1s};      // Connections for probes, other than those of shared ways.
+  Ration::Size probes{256, 25ms};   // In small probes. Those that find a loss are given back.
+  Ration::Size dials{32, 1s};       // Connections for probes, other than those of shared ways.
+  Ration::Size resends{256, 25ms};  // In KiB, of pieces that may still be on their way.
 };
 
 struct LinkCounters {
@@ -116,15 +121,17 @@ class Links {
   void take_ack(Peer& peer, std::uint64_t acknowledged);
   void end_silence(Peer& peer);
   void on_silence(Peer& peer);
+  bool is_spared(const Peer& peer) const;
   void leave_line(Peer& peer);
   void probe_those_in_line();
   void probe(Peer& peer);
-  std::string padding(std::size_t size) const;
   bool is_only_slow(const Peer& peer, NodeId hop) const;
   void change_shared_way(Peer& peer);
   void doubt(Peer& peer, const Way& way);
   void answer(Peer& peer, const PacketHeader& probe);
   void take_answer(Peer& peer, const PacketHeader& answer);
+  bool is_surely_lost(const Peer& peer, const Way& answered_by) const;
+  bool may_resend(const Peer& peer, const Way& answered_by);
   std::vector<Way> ways_to_probe(Peer& peer);
   std::vector<Way> detours_to(Peer& peer, std::size_t attempt);
   std::vector<Way> search(Peer& peer);
@@ -157,6 +164,7 @@ class Links {
   Duration usual_wait_{};  // For an acknowledgement, from any peer.
   Instant strained_until_{};
   Ration probes_{timers_, options_.probes}, dials_{timers_, options_.dials};
+  Ration resends_{timers_, options_.resends};
   NodeSet dialed_;  // Paid for since that ration was last whole.
   // The peers whose probes wait for the ration: those that have had fewest, and then in order of arrival.
   using PlaceInLine = std::pair<std::uint32_t, std::uint64_t>;

@@ -5,11 +5,15 @@
 
 namespace vproc {
 
-std::string wrap_path_probe(std::string_view probe) { return encode(PacketKind::path_probe).append(probe); }
+std::string wrap_path_probe(std::string_view probe, std::size_t size) {
+  std::string packet = encode(PacketKind::path_probe) + encode(probe);
+  packet.resize(std::max(packet.size(), size));
+  return packet;
+}
 
 std::optional<std::string_view> unwrap_path_probe(std::string_view packet) {
   if (!packet.starts_with(static_cast<char>(PacketKind::path_probe))) return std::nullopt;
-  return packet.substr(1);
+  return Reader(packet.substr(1)).take<std::string_view>();
 }
 
 void PacketQueue::push(NodeId hop, std::string_view packet) {

@@ -31,7 +31,10 @@ struct PacketHeader {
   std::uint64_t sequence = 0;      // Pieces count from 0. A probe and its answer carry the round instead.
 };
 
-std::string wrap_path_probe(std::string_view probe);
+inline constexpr std::size_t jumbo_frame = 9 << 10;  // The largest packet of an Ethernet.
+
+// Pads it to `size` bytes.
+std::string wrap_path_probe(std::string_view probe, std::size_t size);
 // Empty if the packet is of another kind.
 std::optional<std::string_view> unwrap_path_probe(std::string_view packet);
 

@@ -125,6 +125,10 @@ class Roster {
   bool accepts_work(NodeId node) const { return is_open(node) && !is_suspect(node); }
   const NodeSet& suspects() const { return suspects_; }
   void set_suspects(const NodeSet& suspects) { suspects_ = suspects; }
+  // Advice too: its datagrams wait in queues, though most nodes' do not. So it should be sent nothing
+  // optional.
+  bool is_late(NodeId node) const { return is_valid(node) && late_.test(number_of(node)); }
+  void set_late(const NodeSet& late) { late_ = late; }
 
  private:
   ViewChange change_by(const ViewNews& news) const;
@@ -137,7 +141,7 @@ class Roster {
   ViewNumber last_loss_ = 0;
   std::vector<ViewNumber> changed_in_;
   std::vector<std::uint16_t> slots_;  // By node: one more than its place among the members, or 0.
-  NodeSet up_, open_, suspects_;
+  NodeSet up_, open_, suspects_, late_;
   std::vector<std::function<void(const ViewChange&)>> listeners_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "link/fleet_settings.h"
+#include "membership/host_names.h"
 
 namespace vproc::membership {
 namespace {
@@ -352,13 +353,16 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
   std::ranges::stable_partition(
       in_line, [&](const Member* member) { return charter.nodes.at(member->node).is_beside_store; });
 
-  for (const bool may_share_machine : {false, true}) {
+  const auto seat_unless = [&](const auto& clash) {
     for (const Member* member : in_line) {
       if (chosen.size() == most_coordinators) break;
-      const auto shares = [&](const auto& other) { return other.second->machine == member->machine; };
-      if (may_share_machine || std::ranges::none_of(chosen, shares)) chosen.emplace(member->node, member);
+      const auto clashes = [&](const auto& other) { return clash(*member, *other.second); };
+      if (std::ranges::none_of(chosen, clashes)) chosen.emplace(member->node, member);
     }
-  }
+  };
+  seat_unless(share_a_host);
+  seat_unless([](const Member& one, const Member& other) { return one.machine == other.machine; });
+  seat_unless([](const Member&, const Member&) { return false; });
   std::vector<NodeId> nodes;
   nodes.reserve(chosen.size());
   for (const auto& [node, member] : chosen) nodes.push_back(node);

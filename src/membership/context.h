@@ -24,8 +24,9 @@ class Context {
   // Only the CharterSync changes this too. The store failed it as a coordinator, or kept it waiting, and has
   // not answered since.
   bool lacks_store = false;
-  ViewNumber settled = 0;  // The latest view that this daemon has seen settle.
-  ViewNumber served = 0;   // Its latest incarnation that became ready for work.
+  bool is_store_full = false;  // By the answer to this coordinator's latest proof of its mandate.
+  ViewNumber settled = 0;      // The latest view that this daemon has seen settle.
+  ViewNumber served = 0;       // Its latest incarnation that became ready for work.
   // It repeats a coordinator's finding for a while, so that all of them know of it, new ones too.
   Instant lossy_until = Instant::min();
 

@@ -12,6 +12,7 @@ namespace {
 constexpr int ticks_per_heartbeat = 5;
 constexpr int size_that_gathers_for_a_beat = 1020;
 constexpr std::size_t most_joiners_in_a_view = 1024;  // So that its pieces fit in a socket's buffer.
+constexpr std::size_t most_returning_in_unrest = 16;  // In a view.
 constexpr Duration store_check_interval = 2s;
 // After an outage of the store, one coordinator may be answered a few seconds later than another.
 constexpr Duration longest_without_store = 4s;
@@ -33,11 +34,6 @@ NodeSet preferably_without(const NodeSet& unwanted, const NodeSet& candidates, c
   const NodeSet rest = candidates & ~unwanted;
   const auto is_open = [&](NodeId node) { return next.nodes.at(node).member.is_open(); };
   return std::cmp_less(std::ranges::count_if(nodes_in(rest), is_open), most_coordinators) ? candidates : rest;
-}
-
-bool share_a_host(const Member& one, const Member& other) {
-  const std::vector<std::string> names = host_names(one.machine, one.address);
-  return std::ranges::find_first_of(names, host_names(other.machine, other.address)) != names.end();
 }
 
 }  // namespace
@@ -141,12 +137,13 @@ void Coordinator::tick() {
   // A late tick means that we were stalled, and what others sent meanwhile may be lost or still unread.
   const Duration ran = std::min(context_.now() - std::exchange(last_tick_, context_.now()), 2 * period);
   const bool was_calm = watch_.suspects().none();
-  watch_.advance(ran, former_terms_.longest_lease());
+  watch_.advance(ran, former_terms_.longest_lease(), is_behind());
   if (watch_.suspects().none()) {
     calm_at_ = context_.now();
   } else if (was_calm) {
     charter_sync_.read_store();  // So that we know of an outage before we would vote.
   }
+  if (watch_.avoided().any() || context_.is_store_full) mandate_.try_store();  // And of a store that is full.
   review_data_paths();
   mandate_.renew();
   takeover_.advance(ran, mandate_.remaining() > context_.timing().mandate / 2);
@@ -292,7 +289,8 @@ bool Coordinator::apply_wishes(Charter& next) const {
     if (!watched.latest || watch_.suspects().test(number_of(node))) continue;
     if (watched.latest->edit) changed |= next.edit(*watched.latest->edit);
     const Heartbeat& wish = *watched.latest;
-    if (wish.cut_off && !watched.is_cut_off && next.may_cut_off(node, wish.holds_nothing)) {
+    // Behind a queue of seconds TCP resends too, and that shows no broken path.
+    if (wish.cut_off && !wish.is_late && !watched.is_cut_off && next.may_cut_off(node, wish.holds_nothing)) {
       next.amend(node).held_nothing = wish.holds_nothing;
       next.amend(node).cut_off = true;
       changed = true;
@@ -375,10 +373,16 @@ bool Coordinator::is_admissible(NodeId node, const Applicant& applicant) const {
          (old->member.since == applicant.join.replaces && old->member.address == applicant.address);
 }
 
+// A node that was condemned for silence comes back with no connection. If load was the cause, all of them
+// coming back at once would renew it.
 bool Coordinator::apply_joins(Charter& next) const {
-  std::size_t admitted = 0;
+  std::size_t admitted = 0, returning = 0;
   for (const auto& [node, applicant] : applicants_) {
     if (admitted == most_joiners_in_a_view || !is_admissible(node, applicant)) continue;
+    const auto record = context_.charter.nodes.find(node);
+    const bool was_condemned = record != context_.charter.nodes.end() && !record->second.alive &&
+                               record->second.fate == Enrolment::Fate::silent;
+    if (was_condemned && !watch_.is_calm() && ++returning > most_returning_in_unrest) continue;
     const Join& join = applicant.join;
     const Member member{.node = node,
                         .draining = join.draining,

@@ -42,7 +42,10 @@ struct Heartbeat {
   std::uint8_t serial = 0;  // It wraps round. A gap shows a loss, where a late heartbeat shows only a stall.
   Load load;
   bool wants_answer = true;
-  bool deaf = false;            // This coordinator's answers are not arriving, or not in time.
+  bool deaf = false;  // This coordinator's answers are not arriving, or not in time.
+  // They take longer than a heartbeat's interval, or two in a row are missing. With `deaf`: some do arrive.
+  bool is_late = false;
+  bool stands_still = false;    // Its loop has hung, so no more will come, and load is not the reason.
   bool hears_the_rest = false;  // The other coordinators are answering.
   bool draining = false;
   bool leaving = false;
@@ -114,7 +117,6 @@ struct Complaint {
 // Not a datagram: it goes by the data path, and its answer comes back as one.
 struct Probe {
   Duration sent{};
-  std::string padding;
 };
 struct ProbeAnswer {
   Duration sent{};

@@ -21,6 +21,7 @@ void Lease::beat() {
                       .sent = context_.now().time_since_epoch(),
                       .serial = ++serial_,
                       .load = context_.hooks.load ? context_.hooks.load() : Load{},
+                      .stands_still = wishes_.stands_still,
                       .draining = wishes_.draining,
                       .leaving = wishes_.leaving,
                       .cut_off = wishes_.cut_off,
@@ -48,6 +49,8 @@ void Lease::beat() {
     heartbeat.wants_answer =
         needs_all || coordinator == next_in_turn->first || grantor.unanswered != 0 || grantor.until < overdue;
     heartbeat.deaf = grantor.is_deaf_to();
+    heartbeat.is_late = heartbeat.deaf ? grantor.heard_at > context_.now() - timing.verdict
+                                       : grantor.was_late || grantor.unanswered >= 2;
     heartbeat.hears_the_rest = with_a_sound_rest[number_of(coordinator)];
     if (heartbeat.wants_answer && !heartbeat.deaf) ++grantor.unanswered;
     context_.send(coordinator, heartbeat);
@@ -74,6 +77,8 @@ void Lease::on(Acknowledgement ack, ViewNumber view, NodeId from) {
   if (ack.since != since_ || found == grantors_.end() || sent > context_.now()) return;
   Grantor& grantor = found->second;
   grantor.answered = std::max(grantor.answered, sent);
+  grantor.heard_at = context_.now();
+  grantor.was_late = context_.now() - grantor.answered > context_.timing().heartbeat;
   if (context_.is_timely(sent)) {
     // It counts us as silent until a heartbeat says that we hear it again.
     if (grantor.is_deaf_to()) next_beat_.set_within(context_.timing().heartbeat / 10);
@@ -132,9 +137,12 @@ bool Lease::hears_all_but(NodeId coordinator) const {
   return is_any_fresh;
 }
 
+// One that answers, however late, knows that we live. A plea would only add to the load.
 bool Lease::is_cut_from_coordinators() const {
-  const auto heard =
-      std::ranges::count_if(grantors_, [](const auto& entry) { return !entry.second.is_deaf_to(); });
+  const auto heard = std::ranges::count_if(grantors_, [this](const auto& entry) {
+    const Grantor& grantor = entry.second;
+    return !grantor.is_deaf_to() || grantor.heard_at > context_.now() - context_.timing().suspicion;
+  });
   return context_.now() >= end_ && static_cast<std::size_t>(heard) < majority_of(grantors_.size());
 }
 

@@ -16,6 +16,7 @@ struct Wishes {
   bool comes_back = false;
   bool cut_off = false;
   bool is_mended = false;
+  bool stands_still = false;
   std::optional<std::string> drain_reason;  // With none, the one on record stays.
   FolderProof folders = FolderProof::of_no_settings;
 };
@@ -39,6 +40,8 @@ class Lease {
   struct Grantor {
     Instant until = Instant::min();
     Instant answered = Instant::min();  // When we sent the latest heartbeat that it has answered.
+    Instant heard_at = Instant::min();
+    bool was_late = false;  // Its latest answer.
     int unanswered = 0;
     NodeSet suspects;  // In its latest answer.
     bool is_deaf_to() const { return unanswered >= 4; }

@@ -47,7 +47,11 @@ void Mandate::count_words() {
 void Mandate::renew() {
   count_words();
   const MembershipTiming& timing = context_.timing();
-  if (remaining() <= timing.mandate - 2 * timing.heartbeat && context_.now() >= next_ask_) write_proof();
+  if (remaining() <= timing.mandate - 2 * timing.heartbeat) try_store();
+}
+
+void Mandate::try_store() {
+  if (context_.now() >= next_ask_) write_proof();
 }
 
 void Mandate::write_proof() {
@@ -59,7 +63,9 @@ void Mandate::write_proof() {
   Store::Transaction proof{.expected = {view_fence(view)},
                            .writes = {{proof_key(context_), encode(asked.time_since_epoch())}}};
   context_.store.commit(std::move(proof), lifetime_.guard([this, asked, view](Result<bool> made) {
+    if (made) context_.is_store_full = false;
     if (made == fail(Store::full)) {
+      context_.is_store_full = true;
       return context_.store.confirm(view_fence(view), lifetime_.guard([this, asked](Result<bool> holds) {
         take_answer(asked, holds);
       }));

@@ -34,6 +34,8 @@ class Mandate {
   void on(const Acknowledgement& ack, NodeId from);
   // Turns to the store if the other coordinators' word is overdue.
   void renew();
+  // Only a write shows whether the store is full. This makes one, unless one was made a moment ago.
+  void try_store();
 
  private:
   struct Word {

@@ -436,6 +436,12 @@ Result<ViewNumber> Membership::edit_record(const RecordEdit& edit, const std::st
   return made_by;
 }
 
+void Membership::announce_standstill() {
+  agent_->wishes.stands_still = true;
+  agent_->voice_wishes();
+  agent_->wishes.stands_still = false;
+}
+
 void Membership::note_settled(ViewNumber view) { agent_->context.settled = view; }
 
 void Membership::note_ready(Incarnation self) { agent_->context.served = self.since; }

@@ -42,6 +42,8 @@ class Membership {
   // Changes the record that a node has as one of `machine`. Call it at least once a second until it gives a
   // view, which has the change, and not 0. The errors are Charter::objection_to's.
   Result<ViewNumber> edit_record(const RecordEdit& edit, const std::string& machine);
+  // The driver is about to stop giving it time, so that it is declared dead. No brake puts that off.
+  void announce_standstill();
   // Every member has recovered from the change to that view.
   void note_settled(ViewNumber view);
   // The incarnation has heard from every other member, and can take work.

@@ -13,6 +13,8 @@ constexpr Duration tick = PathProbes::tick;
 constexpr Duration worth_a_complaint = 1s;
 constexpr Duration time_to_find_a_way = 3500ms;  // By then Links has tried a score of relays.
 constexpr std::size_t most_complaints = 4;       // At each heartbeat.
+constexpr int most_returned = 8;                 // In a second.
+constexpr Duration return_lasts = 2s;
 constexpr Duration complaint_holds = 1s;
 constexpr Duration blocked_for_good = 1250ms;
 // Datagrams must have passed this long, with no longer gap, for blocked probes to count. Otherwise a short
@@ -40,9 +42,27 @@ std::vector<Stall> PathCheck::worth_complaints(const DataPathHooks& path) {
   return stalls;
 }
 
+bool PathCheck::may_complain_to(NodeId peer) {
+  if (context_.charter.find_alive(peer) == nullptr) return false;
+  if (returned_at_.contains(peer)) return true;
+  if (suspects_().test(number_of(peer)) || !fresh_complaints_.is_available()) return false;
+  fresh_complaints_.spend(1);
+  return true;
+}
+
+bool PathCheck::may_return_complaint() {
+  if (context_.now() - 1s >= second_began_) {
+    second_began_ = context_.now();
+    returned_in_second_ = 0;
+  }
+  return returned_in_second_++ < most_returned;
+}
+
 void PathCheck::complain() {
+  std::erase_if(returned_at_,
+                [this](const auto& entry) { return context_.now() - entry.second > return_lasts; });
   for (const Stall& stall : worth_complaints(context_.hooks.data_path)) {
-    if (context_.charter.find_alive(stall.peer) == nullptr) continue;
+    if (!may_complain_to(stall.peer)) continue;
     const auto& is_blocked = context_.hooks.data_path.is_blocked;
     const bool has_grounds =
         stall.is_blocked || is_blocked(stall.peer) || (stall.hop != no_node && is_blocked(stall.hop));
@@ -58,7 +78,8 @@ void PathCheck::seek_proof() {
 
 void PathCheck::on(const Complaint& complaint, const Peer& from) {
   if (context_.charter.find_alive(context_.here()) == nullptr) return;
-  if (complaint.kind == Complaint::Kind::first_hand) {
+  if (complaint.kind == Complaint::Kind::returned) returned_at_[from.node] = context_.now();
+  if (complaint.kind == Complaint::Kind::first_hand && may_return_complaint()) {
     context_.send(from, Complaint{Complaint::Kind::returned, complaint.is_stuck, complaint.is_blocked});
   }
   if (context_.now() - calm_spell > accused_until_) checks_in_vain_ = 0;

@@ -7,6 +7,7 @@
 // unless it proves its path before the verdict.
 #pragma once
 
+#include "link/ration.h"
 #include "membership/path_probes.h"
 
 namespace vproc::membership {
@@ -41,6 +42,8 @@ class PathCheck {
     NodeSet reaches;
   };
 
+  bool may_complain_to(NodeId peer);
+  bool may_return_complaint();
   void on_tick();
   void begin();
   void pass();
@@ -60,6 +63,13 @@ class PathCheck {
   std::function<NodeSet()> suspects_;
   std::function<void()> changed_;
   PathProbes probes_;
+
+  // A slow machine keeps the whole farm waiting, and the complaints of all would keep it slow. So a node
+  // returns only a few a second, and only those whose complaints are returned go on making them freely.
+  std::map<NodeId, Instant> returned_at_;
+  Ration fresh_complaints_{context_.timers, {8, 500ms}};
+  Instant second_began_ = Instant::min();
+  int returned_in_second_ = 0;
 
   // Until when complaints hold: those made to us, those passed on within the machine, and those of a long
   // wait.

@@ -3,7 +3,6 @@
 namespace vproc::membership {
 namespace {
 
-constexpr std::size_t probe_size = 64 << 10;  // Fills the largest IP packet.
 constexpr Duration probe_interval = 700ms;
 constexpr Duration answer_is_fresh = 1500ms;
 constexpr Duration interest_lasts = 1s;
@@ -43,8 +42,7 @@ void PathProbes::on(const ProbeAnswer& answer, NodeId from) {
 void PathProbes::send(NodeId node, Target& target) {
   target.sent_at = context_.now();
   ++target.late;
-  const Probe probe{context_.now().time_since_epoch(), std::string(probe_size, '\0')};
-  context_.hooks.data_path.send(node, context_.sealed(probe));
+  context_.hooks.data_path.send(node, context_.sealed(Probe{context_.now().time_since_epoch()}));
 }
 
 // A late answer alone says nothing, since the node may be busy. Only the transport's word counts against it.
@@ -55,7 +53,8 @@ void PathProbes::on_tick() {
     const bool is_blocked = target.answered < target.sent_at && context_.hooks.data_path.is_blocked(node);
     if (is_blocked && target.blocked == 0s) target.first_blocked = context_.now();
     if (is_blocked) target.blocked = context_.now() - target.first_blocked + tick;
-    const int doublings = target.blocked == 0s ? std::clamp(target.late - 1, 0, 3) : 0;  // It is only slow.
+    // Behind a probe that is only slow, another would only lengthen the queue.
+    const int doublings = target.blocked == 0s ? std::clamp(target.late - 1, 0, 3) : 0;
     if (context_.now() < target.sent_at + probe_interval * (1 << doublings)) continue;
     // A connection that is backing off would stay silent for seconds after the path has healed.
     if (is_blocked && target.blocked > tick) context_.hooks.data_path.disconnect(node);

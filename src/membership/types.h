@@ -51,6 +51,7 @@ struct LoadHints {
   std::vector<PeerLoad> light;  // A few lightly loaded ones, sampled afresh for each heartbeat.
   PackedNodes crowded;          // Those well above the mean, or short of memory while the farm is not.
   std::uint32_t shedding = 0;   // How many nodes are shedding.
+  PackedNodes late;             // As in a Roster. They are crowded too.
 };
 
 enum class NodeState : std::uint8_t { up, suspect, draining, down };
@@ -133,6 +134,7 @@ struct MembershipOptions {
 // The way that packets go between nodes, which may fail while datagrams pass.
 struct DataPathHooks {
   // Straight to a node on record, member or not, whose driver hands the bytes to Membership::receive.
+  // The transport pads it, so that it fills one of the network's largest packets.
   std::function<void(NodeId to, std::string_view probe)> send = [](NodeId, std::string_view) {};
   // Whether the transport sees that its bytes do not arrive at that node's machine. A busy node's do.
   std::function<bool(NodeId)> is_blocked = [](NodeId) { return false; };

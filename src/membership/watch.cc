@@ -1,6 +1,7 @@
 #include "membership/watch.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/invariant.h"
 #include "membership/membership.h"
@@ -19,10 +20,21 @@ void Watch::on_new_charter() {
     if (members_.erase(node) != 0) ended_lossy_[number_of(node)] = lossy_[number_of(node)];
     lossy_[number_of(node)] = enrolment.alive && ended_lossy_[number_of(node)];
     if (enrolment.alive)
-      members_[node] = {
-          .since = enrolment.member.since, .granted_at = context_.now(), .watched_since = context_.now()};
+      members_[node] = {.since = enrolment.member.since,
+                        .granted_at = context_.now(),
+                        .watched_since = context_.now(),
+                        .signs = {.heard_at = context_.now()}};
   }
-  for (auto& [node, watched] : members_) watched.is_cut_off = context_.charter.nodes.at(node).cut_off;
+  std::unordered_map<std::string_view, std::size_t> machines;
+  largest_machine_ = 0;
+  for (auto& [node, watched] : members_) {
+    const Enrolment& enrolment = context_.charter.nodes.at(node);
+    watched.is_cut_off = enrolment.cut_off;
+    // Another coordinator has seen losses that we may have missed, so our clean record of it begins now.
+    if (enrolment.was_lossy && enrolment.changed == context_.charter.number)
+      watched.watched_since = context_.now();
+    largest_machine_ = std::max(largest_machine_, ++machines[enrolment.member.machine]);
+  }
   list_avoided();
 }
 
@@ -51,6 +63,7 @@ bool Watch::hears_of_the_others() const {
 }
 
 bool Watch::is_store_out() const {
+  if (context_.is_store_full) return true;
   return context_.lacks_store && std::ranges::all_of(context_.charter.coordinators, [this](NodeId node) {
            const std::optional<Heartbeat>& latest = members_.at(node).latest;
            return node == context_.here() || suspects_.test(number_of(node)) ||
@@ -58,30 +71,49 @@ bool Watch::is_store_out() const {
          });
 }
 
-void Watch::advance(Duration ran, Duration lease) {
+void Watch::advance(Duration ran, Duration lease, bool is_behind) {
   const MembershipTiming& timing = context_.timing();
   const bool counts = hears_coordinators();
-  // Without the store a vote could bring no verdict, and could not be voided if its node came back.
-  const bool may_vote = !is_store_out();
-  // When most nodes fall silent at once, the fault is more likely a stall, or ours.
-  const Duration limit = hears_half_the_members() ? timing.verdict : timing.verdict * 3 / 2;
+  // Pleas go through the store, so they need their time once it is back.
+  const bool awaits_pleas = context_.lacks_store && !hears_half_the_members();
+  Brake brake(timing, context_.now(), largest_machine_, is_behind);
   for (auto& [node, watched] : members_) {
-    if (node == context_.here()) continue;
+    if (node == context_.here()) {
+      brake.count({.heard_at = context_.now()}, false);
+      continue;
+    }
     const bool alone_lacks_store = watched.latest && watched.latest->lacks_store && !context_.lacks_store;
     watched.without_store = alone_lacks_store ? watched.without_store + ran : 0s;
     watched.silence += ran;
     if (counts) watched.held_against += ran;
+    if (awaits_pleas) watched.held_against = std::min(watched.held_against, timing.verdict * 3 / 4);
     suspects_[number_of(node)] = watched.silence >= timing.suspicion;
+    brake.count(watched.signs, suspects_[number_of(node)]);
+  }
+  is_calm_ = brake.is_calm();
+  // Without the store a vote could bring no verdict, and could not be voided if its node came back.
+  if (!is_store_out()) vote(brake, lease);
+  list_avoided();
+  list_lossy(ran);
+  survey_loads();
+}
+
+void Watch::vote(const Brake& brake, Duration lease) {
+  const MembershipTiming& timing = context_.timing();
+  // When most nodes fall silent at once, the fault is more likely a stall, or ours.
+  const Duration limit = hears_half_the_members() ? timing.verdict : timing.verdict * 3 / 2;
+  for (const auto& [node, watched] : members_) {
     // Invariant: a vote follows the end of every lease that we granted, whatever the holder's clock.
     const bool lapsed = context_.now() - watched.granted_at >= MembershipTiming::outlasting(lease);
-    if (!may_vote || !lapsed || (!watched.is_cut_off && watched.held_against < limit)) continue;
+    if (node == context_.here() || !lapsed || (!watched.is_cut_off && watched.held_against < limit)) continue;
+    if (!watched.is_cut_off && brake.holds_back(watched.signs, watched.held_against)) {
+      RARE("a vote is put off, since the silence may be load");
+      continue;
+    }
     INVARIANT(context_.now() >= watched.granted_until, "we vote against node {} while our grant runs",
               number_of(node));
     votes_.set(number_of(node));
   }
-  list_avoided();
-  list_lossy(ran);
-  survey_loads();
 }
 
 // So losses add up only on a link that loses more than one heartbeat in twenty.
@@ -144,6 +176,10 @@ bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
   }
   if (!heartbeat.hears_the_rest) watched.missed_another_at = context_.now();
   watched.latest = heartbeat;
+  Signs& signs = watched.signs;
+  if (heartbeat.is_late || heartbeat.deaf || suspects_.test(number_of(node))) signs.late_at = context_.now();
+  if (!repeated)
+    signs = {context_.now(), signs.late_at, heartbeat.deaf, heartbeat.stands_still, heartbeat.is_late};
   // A node that we hear but cannot reach would have neither a lease nor a verdict, so it counts as silent.
   if (heartbeat.deaf) return false;
   if (!repeated) break_silence(node, watched);
@@ -171,6 +207,7 @@ void Watch::hear_joiner(NodeId node, const Join& join) {
   Watched& watched = members_.at(node);
   if (watched.latest || watched.since < first_view_ || join.sent <= watched.last_join) return;
   watched.last_join = join.sent;
+  watched.signs.heard_at = context_.now();
   break_silence(node, watched);
 }
 
@@ -190,6 +227,14 @@ void Watch::break_silence(NodeId node, Watched& watched) {
   if (watched.is_cut_off || !votes_.test(number_of(node))) return;
   RARE("a node was heard after a vote on it");
   regrets_.set(number_of(node));
+}
+
+// If many are late, the queue is more likely ours, and nobody could take their work.
+NodeSet Watch::late_minority() const {
+  NodeSet late;
+  for (const auto& [node, watched] : members_)
+    late[number_of(node)] = watched.latest && watched.latest->is_late;
+  return late.count() * 4 <= members_.size() ? late : NodeSet();
 }
 
 void Watch::survey_loads() {
@@ -212,7 +257,8 @@ void Watch::survey_loads() {
                   .busy = static_cast<std::uint32_t>(busy / count),
                   .size = static_cast<std::uint32_t>(size / count),
                   .spare_mib = static_cast<std::int32_t>(spare_mib / static_cast<std::int64_t>(count))};
-  NodeSet crowded = lossy_;
+  const NodeSet late = late_minority();
+  NodeSet crowded = lossy_ | late;
   std::uint32_t shedding = 0;
   // Heartbeats that straddle a launch make half the farm look crowded, so only the worst few are named.
   std::ranges::stable_sort(light_, std::greater(), [&](const PeerLoad& peer) {
@@ -227,7 +273,7 @@ void Watch::survey_loads() {
     if (load.spare_mib < 0 && mean.spare_mib > 0) crowded.set(number_of(node));
     shedding += load.shedding ? 1 : 0;
   }
-  survey_ = {.mean = mean, .crowded = PackedNodes(crowded), .shedding = shedding};
+  survey_ = {.mean = mean, .crowded = PackedNodes(crowded), .shedding = shedding, .late = PackedNodes(late)};
   const bool is_any_short =
       std::ranges::any_of(light_, [](const PeerLoad& peer) { return peer.load.spare_mib < 0; });
   std::erase_if(light_, [&](const PeerLoad& peer) {
@@ -240,9 +286,12 @@ LoadHints Watch::sample_hints() {
   constexpr std::size_t samples = 4;
   // A grant must fit a datagram. Its other fields and the samples take less than this.
   constexpr std::size_t rest_of_a_grant = 220;
-  const std::size_t sets = encode(packed_avoided_).size() + encode(survey_.crowded).size();
+  std::size_t size = rest_of_a_grant + context_.options.address.size() + encode(packed_avoided_).size();
   LoadHints hints = survey_;
-  if (sets + context_.options.address.size() + rest_of_a_grant > Membership::max_datagram) hints.crowded = {};
+  for (PackedNodes* set : {&hints.late, &hints.crowded}) {
+    if (size + encode(*set).size() > Membership::max_datagram) *set = {};
+    size += encode(*set).size();
+  }
   for (std::size_t i = 0; i < std::min(samples, light_.size()); ++i) {
     std::swap(light_[i], light_[i + context_.random() % (light_.size() - i)]);
     hints.light.push_back(light_[i]);

@@ -1,6 +1,7 @@
 // A coordinator's watch over the members: their silences and loads, its grants to them, its votes on them.
 #pragma once
 
+#include "membership/brake.h"
 #include "membership/context.h"
 
 namespace vproc::membership {
@@ -24,6 +25,7 @@ class Watch {
     Instant missed_another_at =
         Instant::min();  // When it last said that another coordinator had not answered.
     Instant watched_since;
+    Signs signs;
 
     bool is_leaving() const { return latest && latest->leaving; }
   };
@@ -33,8 +35,8 @@ class Watch {
   // Votes lapse with their view.
   void on_new_charter();
   // Counts `ran` against the silent, and votes on those silent for too long. No grant that may still run was
-  // for longer than `lease`.
-  void advance(Duration ran, Duration lease);
+  // for longer than `lease`. `is_behind` if this node is short of processor.
+  void advance(Duration ran, Duration lease, bool is_behind);
 
   // Notes a live incarnation's heartbeat, and says whether it may be granted a lease.
   bool hear(NodeId node, const Heartbeat& heartbeat);
@@ -67,6 +69,7 @@ class Watch {
   bool has_clean_record(NodeId node) const;
   // Whether so many members' heartbeats have lately been lost that our own link may be at fault.
   bool hears_badly() const { return hears_badly_; }
+  bool is_calm() const { return is_calm_; }  // As a Brake has it.
   const NodeSet& votes() const { return votes_; }
   // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
   const NodeSet& regrets() const { return regrets_; }
@@ -78,9 +81,11 @@ class Watch {
  private:
   void break_silence(NodeId node, Watched& watched);
   bool is_store_out() const;
+  void vote(const Brake& brake, Duration lease);
   void list_avoided();
   Duration price_of_a_loss() const;
   void list_lossy(Duration ran);
+  NodeSet late_minority() const;
   void survey_loads();
 
   Context& context_;
@@ -90,6 +95,8 @@ class Watch {
   NodeSet ended_lossy_;  // The next incarnation counts as lossy until it has spoken for itself.
   Duration most_losses_{};
   bool hears_badly_ = false;
+  bool is_calm_ = true;
+  std::size_t largest_machine_ = 0;  // In members.
   PackedNodes packed_avoided_;
   LoadHints survey_;  // All but the sample.
   std::vector<PeerLoad> light_;

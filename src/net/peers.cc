@@ -53,6 +53,7 @@ struct Peers::Line final : Connection::Owner {
   std::list<Line>::iterator place;
   Instant used{};
   std::optional<Instant> dialed;  // By us.
+  std::optional<Blockages::Trouble> trouble;
   bool awaits_reception = false, owes_welcome = false;
 };
 
@@ -84,8 +85,7 @@ void Peers::rekey(const Credentials& credentials) {
 }
 
 void Peers::send(NodeId to, std::string_view packet) {
-  Line* line = chosen_[number_of(to)];
-  if (line == nullptr) line = dial(to);
+  Line* line = line_to(to);
   if (line == nullptr) return hooks_.lost(to);
   line->touch();
   Channel& channel = line->connection->channel();
@@ -97,6 +97,11 @@ void Peers::send(NodeId to, std::string_view packet) {
 void Peers::flush() {
   for (const auto& connection : unflushed_) connection->flush();
   unflushed_.clear();
+}
+
+Peers::Line* Peers::line_to(NodeId node) {
+  Line* line = chosen_[number_of(node)];
+  return line != nullptr ? line : dial(node);
 }
 
 Peers::Line* Peers::dial(NodeId to) {
@@ -147,19 +152,27 @@ bool Peers::is_connected(NodeId node) const {
   return line != nullptr && !line->connection->channel().is_shaking_hands();
 }
 
-bool Peers::reaches(NodeId node) const {
-  const Line* line = chosen_[number_of(node)];
-  return line != nullptr && is_getting_through(line->connection->channel().fd());
+bool Peers::is_blocked(Line& line) {
+  return blockages_.is_blocked(progress_of(line.connection->channel().fd()), line.trouble,
+                               poller_.timers().now());
+}
+
+bool Peers::reaches(NodeId node) {
+  Line* line = chosen_[number_of(node)];
+  return line != nullptr && !is_blocked(*line);
 }
 
 // The bytes that are stuck may be on a spare connection, if the node has dialed us since we sent them.
-bool Peers::is_blocked(NodeId node) const {
+bool Peers::is_blocked(NodeId node) {
   if (chosen_[number_of(node)] == nullptr) return failed_[number_of(node)];
   if (line_counts_[number_of(node)] == 1)
     return !reaches(node);  // In an overload this is asked of every peer.
-  return std::ranges::any_of(lines_, [&](const Line& line) {
-    return line.node == node && !is_getting_through(line.connection->channel().fd());
-  });
+  return std::ranges::any_of(lines_, [&](Line& line) { return line.node == node && is_blocked(line); });
+}
+
+std::size_t Peers::full_packet(NodeId node) {
+  const Line* line = line_to(node);
+  return line != nullptr ? progress_of(line->connection->channel().fd()).mtu : 0;
 }
 
 Peers::Line& Peers::add_line(NodeId node) {

@@ -7,6 +7,7 @@
 #include <list>
 #include <vector>
 
+#include "net/blockages.h"
 #include "net/connection.h"
 #include "net/credentials.h"
 
@@ -48,14 +49,19 @@ class Peers {
   void disconnect_if(const std::function<bool(NodeId)>& condition);
   bool is_connected(NodeId node) const;
   // Whether what we send arrives at its machine, as far as the kernel knows.
-  bool reaches(NodeId node) const;
-  // Whether the kernel knows that it does not. A shortage here, or a peer that hangs up, is no sign of that.
-  bool is_blocked(NodeId node) const;
+  bool reaches(NodeId node);
+  // Whether the kernel knows that it does not. A shortage here, or a peer that hangs up, is no sign of that,
+  // and nor is a full link.
+  bool is_blocked(NodeId node);
+  // So many bytes fill the largest packet that the connection sends. It dials, if there is none.
+  std::size_t full_packet(NodeId node);
   std::size_t connection_count() const { return lines_.size(); }
 
  private:
   struct Line;
+  Line* line_to(NodeId node);
   Line* dial(NodeId to);
+  bool is_blocked(Line& line);
   Line& add_line(NodeId node);
   void remove(Line& line);
   void close_idle();
@@ -72,6 +78,7 @@ class Peers {
   std::vector<std::uint16_t> line_counts_;  // By node.
   std::bitset<max_node + 1> failed_;        // The latest connection was refused, or timed out.
   std::vector<std::shared_ptr<Connection>> unflushed_;
+  Blockages blockages_;
   Timer idle_timer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <linux/capability.h>
+#include <linux/pkt_sched.h>
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <sys/syscall.h>
@@ -120,8 +121,11 @@ Fd listen_tcp(const Address& address) {
 
 Fd bind_udp(const Address& address) {
   Fd socket = open_socket(address.data()->sa_family, SOCK_DGRAM);
-  set_option(socket, SOL_SOCKET, SO_RCVBUF, 4 << 20);  // Seconds of heartbeats, if the kernel allows it.
-  set_option(socket, SOL_SOCKET, SO_SNDBUF, 4 << 20);
+  // Seconds of heartbeats. Only the last two, which need root, go beyond Debian's limit of 208 KiB.
+  for (const int buffer : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE})
+    set_option(socket, SOL_SOCKET, buffer, 4 << 20);
+  set_option(socket, SOL_SOCKET, SO_PRIORITY,
+             TC_PRIO_INTERACTIVE);  // Ahead of data, in a queue that has bands.
   return socket && ::bind(socket.get(), address.data(), address.size()) == 0 ? std::move(socket) : Fd();
 }
 
@@ -140,11 +144,11 @@ Fd connect_local(std::string_view address, Uid owner, int type) {
   return socket;
 }
 
-bool is_getting_through(int fd) {
+Progress progress_of(int fd) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return true;  // A Unix socket.
-  return info.tcpi_state == established && info.tcpi_retransmits == 0;
+  if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return {info.tcpi_state != established, info.tcpi_retransmits != 0, info.tcpi_bytes_acked, info.tcpi_pmtu};
 }
 
 void keep_warm(const Fd& socket) {

@@ -42,8 +42,14 @@ Fd connect_tcp(const Address& address);
 // Anybody can take a local name. This fails with EPERM if the listener is not `owner`'s.
 Fd connect_local(std::string_view address, Uid owner, int type = SOCK_STREAM);
 
-// False if the kernel is still connecting, or resending: the way to the other machine may be broken.
-bool is_getting_through(int fd);
+struct Progress {
+  bool is_connecting = false;
+  bool is_resending = false;  // After a timeout, with nothing acknowledged since.
+  std::uint64_t bytes_acknowledged = 0;
+  std::size_t mtu = 0;
+};
+// As the kernel knows it. A Unix socket has the defaults.
+Progress progress_of(int fd);
 // So that no firewall forgets an idle TCP connection.
 void keep_warm(const Fd& socket);
 // For a TCP connection that has ended: whether it was never made, or its last bytes never arrived.

@@ -107,6 +107,46 @@ TEST_F(LinksTest, NoRelayIsTroubledForASuspectThatWillSoonHaveItsVerdict) {
   EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
 }
 
+TEST_F(LinksTest, APeerThatIsLateOrASuspectIsSeldomProbedUntilItIsNeither) {
+  start();
+  at(n1).roster.set_late(NodeSet().set(number_of(n2)));
+  at(n1).roster.set_suspects(NodeSet().set(number_of(n3)));
+  cut = {{n1, n2}, {n1, n3}, {n1, n4}};
+  for (const NodeId to : {n2, n3}) send(n1, to, "hello");
+  run(20s);
+  EXPECT_LE(at(n1).links.counters().probes_sent, 4U);
+  cut.clear();
+  at(n1).roster.set_late({});
+  at(n1).roster.set_suspects({});
+  run(400ms);
+  for (const NodeId to : {n2, n3}) EXPECT_EQ(at(to).heard[n1], Texts{"hello"});
+}
+
+TEST_F(LinksTest, AProbeIsNoLargerThanAJumboFrame) {
+  start();
+  for (const NodeId to : {n2, n3, n4}) at(to).stalled = true;
+  send(n1, n2, std::string(1 << 20, 'x'));
+  run(5s);
+  ASSERT_FALSE(inboxes[n3].empty());
+  for (const auto& [when, probe] : inboxes[n3]) EXPECT_LT(probe.size(), jumbo_frame + 100);
+}
+
+// The first piece to each peer waits in a queue, and probes through a relay pass it.
+TEST_F(LinksTest, PiecesThatProbesMayOnlyHaveOvertakenAreResentByTheRation) {
+  constexpr std::uint16_t nodes = 12;
+  start({}, nodes);
+  for (std::uint16_t to = 3; to <= nodes; ++to) {
+    cut.insert({n1, NodeId{to}});
+    send(n1, NodeId{to}, std::string(200 << 10, 'x'));
+  }
+  run(4s);
+  EXPECT_LE(at(n1).links.counters().pieces_resent, 3 * 4U);
+
+  for (const auto& [from, to] : cut) at(n1).blocked.insert(to);
+  run(20s);
+  EXPECT_EQ(at(n1).links.unacknowledged(), 0U);
+}
+
 TEST_F(LinksTest, AcknowledgementsFindTheirWayRoundAOneWayLinkAndABadRelay) {
   start();
   cut = {{n2, n1}, {n2, n3}};

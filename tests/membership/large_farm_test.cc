@@ -236,13 +236,13 @@ TEST(LargeFarm, AGrantFitsADatagramWhoeverIsSuspectOrCrowded) {
   context.charter = charter_of(max_node);
   Watch watch(context);
   watch.on_new_charter();
-  watch.advance(2s, 3500ms);
+  watch.advance(2s, 3500ms, false);
   for (int number = 1; number <= max_node; ++number) {
     if (number % 3 == 0) continue;
     const Load load{1'000'000, 1'000'000, false, 1'000'000, number % 3 == 1 ? -1 : 1'000'000};
     watch.hear(static_cast<NodeId>(number), {.load = load});
   }
-  watch.advance(0s, 3500ms);
+  watch.advance(0s, 3500ms, false);
   EXPECT_EQ(watch.packed_avoided().unpack().count(), max_node / 3U);
   const Acknowledgement grant{
       1U << 31, 10'000h, 1U << 31, 30s, true, true, true, watch.packed_avoided(), watch.sample_hints()};

@@ -187,7 +187,7 @@ TEST(LossyLinks, NoNodeIsFoundLossyLongAfterBadWeatherHasEnded) {
   lose_runs(NodeId{3}, 4);
   for (Duration calm = 100ms; calm < 30s; calm += 100ms) {
     timers.set_now(timers.now() + 100ms);
-    watch.advance(100ms, 3500ms);
+    watch.advance(100ms, 3500ms, false);
     ASSERT_FALSE(calm > 5s && watch.finds_lossy(NodeId{3})) << calm / 1ms;
   }
 }
