@@ -53,7 +53,7 @@ if is_from_0_4; then
 	mkdir kept
 	(cd kept && write_kept_renderer)
 	kept=$(on 1 env -C kept vp run --detach --retry 1 --name kept need --keep=300 --retry 0 -i scene -o k.exr ./render k)
-	await has_ticks kept/k 3
+	within 90 has_ticks kept/k 3 || fail "set-up: $(on 1 vp status kept; cat kept/vp-*.out)"
 fi
 sleep 12 # The history is written late.
 records() { history_of "$failed"; ended_jobs; on 1 vp share --json | jq 'map({name, weight})'; }

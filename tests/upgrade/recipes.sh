@@ -15,7 +15,7 @@ for _ in 1 2 3; do
 	for n in 1 2 3; do as_printed $n "$(step SECURITY.md 'Changing the secret' 3 | quoted 2)"; done
 done
 try old_ticket 20 on 1 env VP_CLUSTER=/none VP_TICKET=/mnt/ticket victim vp run true
-[ "$status" = 1 ] || fail "after the change of the secret, $seen"
+[[ $status != 0 && $seen = *"this ticket"* ]] || fail "after the change of the secret, $seen"
 
 as_printed 2 "$(block operations.md 'Replace an etcd member' 1)"
 has_vote() { on 2 env -C /run/farm/198.18.0.2/private etcdctl --endpoints https://198.18.0.2:7400 --cacert etcd.crt --cert etcd.crt --key etcd.key put probe 1 &>/dev/null; }
