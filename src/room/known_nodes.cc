@@ -5,8 +5,13 @@
 namespace vproc::room {
 
 bool KnownNodes::could_meet(const Demand& demand, bool has_waited) {
-  return (has_waited && exceptions_.contains(demand.need)) || is_expected(demand) ||
-         any_suits(demand, has_waited);
+  if ((has_waited && exceptions_.contains(demand.need)) || is_expected(demand) ||
+      any_suits(demand, has_waited))
+    return true;
+  // The exception stays with the node that had it queued when its tags were taken from their last machine.
+  return has_waited && !demand.reach.machine && !demand.need.tags.empty() &&
+         roster_.view().settings.contains(last_edit_key) &&
+         !any_suits({.need = {.tags = demand.need.tags}}, true);
 }
 
 bool KnownNodes::any_suits(const Demand& demand, bool counts_forgotten) {

@@ -127,7 +127,12 @@ Turns::Parties Turns::parties_of(const Demand& demand, Priority priority) {
   return {account, account.users[demand.user]};
 }
 
-void Turns::on(const Overlapping& news) { change({.job = news.job}).overlaps = news.earlier; }
+void Turns::on(const Overlapping& news) {
+  change({.job = news.job}).overlaps = news.earlier;
+  for (const JobId earlier : news.earlier) {
+    if (const auto found = jobs_.find(earlier); found != jobs_.end()) found->second.overlapped_by = news.job;
+  }
+}
 
 bool Turns::on(NodeId from, const Waiting& waiting) {
   if (const auto job = jobs_.find(waiting.job); job != jobs_.end()) {
@@ -198,7 +203,9 @@ bool Turns::set_holds_known(bool are_known) {
 std::optional<Priority> Turns::priority_of(JobId job) const {
   const auto found = jobs_.find(job);
   if (found == jobs_.end() || !found->second.settings) return std::nullopt;
-  return found->second.priority();
+  // Only a job's latest attempt is steered.
+  const std::optional<JobId> later = found->second.overlapped_by;
+  return (later ? priority_of(*later) : std::nullopt).value_or(found->second.priority());
 }
 
 bool Turns::is_at_limit(JobId job) const {
