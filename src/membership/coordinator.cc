@@ -352,7 +352,8 @@ void Coordinator::forget_transient_leavers(Charter& next) const {
   for (const auto& [node, watched] : watch_.members()) {
     if (!watched.is_leaving() || watched.latest->comes_back) continue;
     const Enrolment& enrolment = next.nodes.at(node);
-    if (!enrolment.alive && enrolment.member.capacity.is_transient) next.forget(node);
+    if (!enrolment.alive && enrolment.member.capacity.is_transient && enrolment.drain_reason.empty())
+      next.forget(node);
   }
 }
 
