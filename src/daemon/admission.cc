@@ -8,6 +8,7 @@
 #include "agent/orders.h"
 #include "base/numbers.h"
 #include "daemon/revocations.h"
+#include "os/accounts.h"
 #include "spawner/keepers_roll.h"
 
 namespace vproc {
@@ -33,6 +34,17 @@ bool is_in_any(const net::Identity& caller, const std::set<std::uint32_t>& group
 }
 
 }  // namespace
+
+std::optional<std::uint32_t> AccessRules::Name::look_up() const {
+  return list == List::users || list == List::owner ? os::user_named(text) : os::group_named(text);
+}
+
+void AccessRules::grant(List list, std::uint32_t id) {
+  if (list == List::users && users) users->insert(id);
+  if (list == List::groups && groups) groups->insert(id);
+  if (list == List::operator_groups) operator_groups.insert(id);
+  if (list == List::owner) owner = Uid{id};
+}
 
 net::Identity AccessRules::identity_of_local(net::Identity caller) const {
   if (!squashes_root) return caller;

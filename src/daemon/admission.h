@@ -33,6 +33,18 @@ struct AccessRules {
   // it on an artist's desk that also renders. No gain was measured (journal/changing-farm.md).
   std::optional<Uid> owner;
 
+  enum class List : std::uint8_t { users, groups, operator_groups, owner };
+  struct Name {
+    List list{};
+    std::string text;
+
+    std::optional<std::uint32_t> look_up() const;  // It may wait for a server.
+    auto operator<=>(const Name&) const = default;
+  };
+  std::set<Name> named;    // All that the file has.
+  std::set<Name> unknown;  // Those of them that this machine has not found: see late_names.h.
+
+  void grant(List list, std::uint32_t id);
   net::Identity identity_of_local(net::Identity caller) const;
   bool is_operator(const net::Identity& caller) const;
   // Why that user may not start a job, if there is a reason.

@@ -314,28 +314,26 @@ ProgramNeeds read_needs(Section& top) {
   return needs.value_or(ProgramNeeds{});
 }
 
-std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view key,
-                                                std::optional<std::uint32_t> (*look_up)(const std::string&)) {
-  if (!top.has(key)) return std::nullopt;
-  std::set<std::uint32_t> ids;
-  for (const std::string& name : top.texts(key, true)) {
-    if (const auto id = look_up(name)) {
-      ids.insert(*id);
-    } else {
-      top.miss_name(
-          key, fmt::format("has '{}', which this machine does not know; a number in quotes will do", name));
-    }
+AccessRules read_access(Section& top, bool takes_work, const MayBeUnknown& may_be_unknown) {
+  using enum AccessRules::List;
+  AccessRules rules{.squashes_root = top.flag("root_squash").value_or(!takes_work)};
+  if (top.has("allow_users")) rules.users.emplace();
+  if (top.has("allow_groups")) rules.groups.emplace();
+  const auto add = [&](std::string_view key, const AccessRules::Name& name) {
+    rules.named.insert(name);
+    if (const auto id = name.look_up()) return rules.grant(name.list, *id);
+    if (may_be_unknown && may_be_unknown(name)) return void(rules.unknown.insert(name));
+    top.miss_name(key, fmt::format("{} '{}', {} this machine does not know; a number in quotes will do",
+                                   name.list == owner ? "is" : "has", name.text,
+                                   name.list == owner ? "whom" : "which"));
+  };
+  for (const auto& [key, list] : {std::pair("allow_users", users), std::pair("allow_groups", groups),
+                                  std::pair("operator_groups", operator_groups)}) {
+    if (!top.has(key)) continue;
+    for (const std::string& name : top.texts(key, true)) add(key, {list, name});
   }
-  return ids;
-}
-
-std::optional<Uid> read_owner(Section& top) {
-  const std::optional<std::string> name = top.text("owner");
-  if (!name) return std::nullopt;
-  if (const auto id = os::user_named(*name)) return Uid{*id};
-  top.miss_name("owner",
-                fmt::format("is '{}', whom this machine does not know; a number in quotes will do", *name));
-  return std::nullopt;
+  if (const std::optional<std::string> name = top.text("owner")) add("owner", {owner, *name});
+  return rules;
 }
 
 std::string read_history(Section& top, const Config& config) {
@@ -346,7 +344,7 @@ std::string read_history(Section& top, const Config& config) {
   return folder.empty() ? "" : ties::normal_path(absolute(folder).lexically_normal().native());
 }
 
-Config read_config(Section top) {
+Config read_config(Section top, const MayBeUnknown& may_be_unknown) {
   top.expect({"node", "credentials", "etcd"}, {"address",
                                                "port",
                                                "lowest_node",
@@ -421,12 +419,7 @@ Config read_config(Section top) {
       top.integer("lease_ms", MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms);
   config.lease = 1ms * lease_ms.value_or(config.lease / 1ms);
   config.takes_work = top.flag("takes_work").value_or(true);
-  config.access = {.users = read_ids(top, "allow_users", os::user_named),
-                   .groups = read_ids(top, "allow_groups", os::group_named),
-                   .squashes_root = top.flag("root_squash").value_or(!config.takes_work),
-                   .operator_groups =
-                       read_ids(top, "operator_groups", os::group_named).value_or(std::set<std::uint32_t>()),
-                   .owner = read_owner(top)};
+  config.access = read_access(top, config.takes_work, may_be_unknown);
   config.capacity = read_capacity(top);
   if (const auto seconds = top.integer("leave_after_idle", 1, 366 * 86'400))
     config.leave_after_idle = 1s * *seconds;
@@ -458,12 +451,12 @@ Config read_config(Section top) {
 
 }  // namespace
 
-net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path,
-                                  bool* lacks_name) {
+net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path, bool* lacks_name,
+                                  const MayBeUnknown& may_be_unknown) {
   try {
     Complaint complaint;
     const toml::table table = toml::parse(text);
-    Config config = read_config(Section(table, path, complaint));
+    Config config = read_config(Section(table, path, complaint), may_be_unknown);
     if (lacks_name != nullptr) *lacks_name = complaint.is_of_unknown_name;
     if (!complaint.text.empty()) return net::failure(complaint.text);
     config.file = path;

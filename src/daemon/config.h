@@ -23,6 +23,9 @@
 
 namespace vproc {
 
+// Whether the rules of access may have that name, though this machine does not know it.
+using MayBeUnknown = std::function<bool(const AccessRules::Name&)>;
+
 struct Config {
   std::filesystem::path file;  // That it was read from.
   NodeId node{};  // As read it is no_node for "auto", until one is claimed: see daemon/auto_number.h.
@@ -110,6 +113,6 @@ struct Config {
 // An error begins with the file's name and the line. Relative paths start from the file's folder.
 // `lacks_name` is set if the error is a name that the machine does not know, and may yet learn.
 net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path,
-                                  bool* lacks_name = nullptr);
+                                  bool* lacks_name = nullptr, const MayBeUnknown& may_be_unknown = nullptr);
 
 }  // namespace vproc

@@ -103,7 +103,7 @@ Daemon::Daemon(Config config, Resources resources)
       peers_(poller_, config_.node, credentials_, peer_hooks()),
       gate_(poller_, std::move(resources.listeners), config_.node, credentials_, gate_hooks()),
       watcher_(loop_, credentials_, std::move(resources.lifeline)),
-      reloader_(loop_, config_.file, std::bind_front(&Daemon::reload, this)),
+      reloader_(loop_, config_, std::bind_front(&Daemon::reload, this)),
       stop_timer_(timers_, [this] { continue_stopping(); }) {
   timers_.set_now(net::now());
   if (config_.places.has_farms_tmp && !config_.farm_tmp)
@@ -265,6 +265,8 @@ void Daemon::run() {
     Node* const node = std::this_thread::get_id() == loop && services_ ? &services_->node() : nullptr;
     for (const std::string& line : crash_report(message, node)) spdlog::critical("{}", line);
   });
+  for (const AccessRules::Name& name : config_.access.unknown)
+    spdlog::warn("the rules of access name '{}', which this machine does not know yet", name.text);
   await_signal();
   os::keep_saving_coverage(loop_);
   for (step(); phase_ != Phase::stopped; step()) wait();
@@ -370,6 +372,7 @@ bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
 Load Daemon::heartbeat() {
   if (SpareBuffers::for_new_here != nullptr) SpareBuffers::for_new_here->sweep();
   if (!folders_timer_.is_set()) folders_timer_.set(0s);
+  late_names_.look_up(config_.access, timers_.now());
   if (!services_) return {};
   if (config_.leave_after_idle) idle_timer_.set(0s);
   const Kernel& kernel = services_->node().kernel();
@@ -615,10 +618,28 @@ void Daemon::review_folders() {
   // Agents copy the farm's /tmp from a namespace that the spawner is given as it starts.
   const bool can_mount_tmp =
       scratch_is_back_.valid() && scratch_is_back_.wait_for(0s) == std::future_status::ready;
-  if (phase_ != Phase::serving || (!can_mount_tmp && !folders_.has_outdated_tmp())) return;
+  if (phase_ != Phase::serving) return;
+  if (!tmp_awaited_since_ && folders_.has_outdated_tmp()) tmp_awaited_since_ = timers_.now();
+  if (!can_mount_tmp && !(tmp_awaited_since_ && has_drained_for_tmp())) return;
   spdlog::info("starting again, since the farm's /tmp can now be mounted");
   wants_restart_ = true;
   stop();
+}
+
+// All nodes learn of a new `scratch` at once, so none has anywhere to send its processes until another has
+// started again. Needs that run are awaited. Scripts are not for ever, since every node may have one.
+bool Daemon::has_drained_for_tmp() {
+  constexpr Duration patience_with_scripts = 1h;
+  if (!services_) return true;
+  Node& node = services_->node();
+  if (node.kernel().resident_count() == 0) return true;
+  membership_->set_draining(true);
+  if (!node.room().holds().all().empty()) {
+    tmp_awaited_since_ = timers_.now();
+    return false;
+  }
+  return std::ranges::count_if(node.roster().view().members, &Member::is_meant_to_work) <= 1 ||
+         timers_.now() - *tmp_awaited_since_ >= patience_with_scripts;
 }
 
 // A need may be granted here just as the drain begins. So that has no deadline, and the stop follows it.

@@ -13,6 +13,7 @@
 #include "daemon/fault_injector.h"
 #include "daemon/fencing.h"
 #include "daemon/folder_watch.h"
+#include "daemon/late_names.h"
 #include "daemon/membership_thread.h"
 #include "daemon/reloader.h"
 #include "daemon/trimmer.h"
@@ -75,6 +76,7 @@ class Daemon {
   void await_signal();
   bool is_about_to_work() const;  // Or about to cease.
   void review_folders();
+  bool has_drained_for_tmp();
   void leave_if_idle();
   void stop();
   void continue_stopping();
@@ -102,6 +104,7 @@ class Daemon {
   obituary::WatcherLink watcher_;
   Fencing fencing_{loop_, config_, watcher_.lifeline()};
   Reloader reloader_;
+  LateNames late_names_;
   std::unique_ptr<KeyedStore> store_;  // The services'. Membership has its own.
   std::unique_ptr<MembershipThread> membership_;
   DrainRights drain_rights_{config_.access, [this] { return membership_->drain_reason(); },
@@ -122,6 +125,8 @@ class Daemon {
   std::optional<Instant> accounts_end_;
   Timer stop_timer_;
   std::future<void> scratch_is_back_;
+  std::optional<Instant>
+      tmp_awaited_since_;  // Another `scratch` has been declared, and no need has run here.
   Timer folders_timer_{timers_, [this] { review_folders(); }};
   FolderProof told_proof_ = folders_.proof();
   std::string logged_remark_;

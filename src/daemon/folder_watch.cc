@@ -178,9 +178,10 @@ std::optional<std::string> FolderWatch::objection_to_own_tmp() const {
 
 bool FolderWatch::has_outdated_tmp() const {
   const auto scratch = folders_.find(config_.places.scratch);
-  return config_.farm_tmp && scratch != folders_.end() && scratch->second.is_here() &&
-         (*scratch->second.seen)->marker == scratch->second.declared.proof &&
-         scratch->second.declared.proof != config_.farm_tmp->marker;
+  if (!config_.farm_tmp || scratch == folders_.end() || !scratch->second.is_here()) return false;
+  const mounts::FolderSighting &now = **scratch->second.seen, &then = config_.farm_tmp->scratch;
+  return now.marker == scratch->second.declared.proof &&
+         std::tie(now.marker, now.origin, now.inode) != std::tie(then.marker, then.origin, then.inode);
 }
 
 bool FolderWatch::can_write_history() const {

@@ -155,8 +155,9 @@ int main(int argc, char** argv) {
   const std::vector<int> inherited = inherited_descriptors();
   reap_inherited_children();
   bool lacks_name = false;
-  auto config = vproc::net::read_file(path).and_then(
-      [&](const auto& text) { return vproc::parse_config(text, path, &lacks_name); });
+  auto config = vproc::net::read_file(path).and_then([&](const auto& text) {
+    return vproc::parse_config(text, path, &lacks_name, [](const auto&) { return true; });
+  });
   // At boot a name may be late, and the service is not started again after a usage error.
   if (!config) return give_up(lacks_name ? 1 : usage_error, config.error());
   config->is_drained = is_drained || is_drained_by_owner;

@@ -100,16 +100,17 @@ std::optional<Gate::Bar> PresentRights::bar_to_queued(const Gate::Entrant& entra
 
 PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobRecord& ended) {
   std::string seen_on;
+  bool is_early = false;
   const net::Identity earlier{user.uid, user.gid, user.groups};
   if (needs_lookup(ended)) {
     const NodeId judge = judge_of(ended);
     const AccountLookups::Finding& finding = *lookups_.find(ended.uid, judge);
+    is_early = may_be_late(finding, ended, patience_with_groups);
     if (judge != roster_.here() || !finding.account) seen_on = ended.account_seen_on;
     if (const std::optional<os::Memberships>& known = finding.account) {
       const bool lacks_listed_group = !std::ranges::includes(ended.unlisted_groups.or_blank(),
                                                              groups_beyond(*known, {user.gid, user.groups}));
-      if (lacks_listed_group && may_be_late(finding, ended, patience_with_groups))
-        return {.is_in_doubt = true};
+      if (lacks_listed_group && is_early) return {.is_in_doubt = true};
       keep_only(*known, user);
     } else if (ended.account_seen_on == roster_.find(judge)->machine) {
       return {.ban = no_account, .is_in_doubt = may_be_late(finding, ended, patience_with_accounts)};
@@ -120,6 +121,8 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
   }
   if (rules_ == nullptr) return {user.uid == root_uid};
   const net::Identity identity{user.uid, user.gid, user.groups};
+  if (const auto ban = rules_->ban_on(identity); ban && is_early && !rules_->unknown.empty())
+    return {.ban = ban, .is_in_doubt = true};
   const bool is_operator = rules_->is_operator(identity);
   return {is_operator, rules_->ban_on(identity), !is_operator && rules_->is_operator(earlier), false,
           seen_on};

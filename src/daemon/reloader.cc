@@ -24,9 +24,12 @@ void mask_signal(int how) {
   pthread_sigmask(how, &only, nullptr);
 }
 
-net::Outcome<Reloaded> read_all(const std::filesystem::path& path) {
-  const auto config =
-      net::read_file(path).and_then([&](const auto& text) { return parse_config(text, path); });
+net::Outcome<Reloaded> read_all(const std::filesystem::path& path,
+                                const std::set<AccessRules::Name>& present) {
+  // A new name that is unknown is more likely a mistake.
+  const auto is_present = [&](const AccessRules::Name& name) { return present.contains(name); };
+  const auto config = net::read_file(path).and_then(
+      [&](const auto& text) { return parse_config(text, path, nullptr, is_present); });
   if (!config) return net::failure(config.error());
   const auto credentials = net::Credentials::load(config->credentials);
   if (!credentials) return net::failure(credentials.error());
@@ -39,8 +42,8 @@ net::Outcome<Reloaded> read_all(const std::filesystem::path& path) {
 
 void Reloader::hold_signal() { mask_signal(SIG_BLOCK); }
 
-Reloader::Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply)
-    : loop_(loop), config_(std::move(config)), apply_(std::move(apply)), signals_(loop, SIGHUP) {
+Reloader::Reloader(boost::asio::io_context& loop, const Config& config, Apply apply)
+    : loop_(loop), config_(config), apply_(std::move(apply)), signals_(loop, SIGHUP) {
   struct sigaction action {};
   sigaction(SIGHUP, nullptr, &action);
   tell_loop = std::exchange(action.sa_handler, on_signal);
@@ -65,8 +68,9 @@ void Reloader::begin() {
     await_signal();
   };
   try {
-    reader_ = std::jthread(
-        [this, finish] { boost::asio::post(loop_, std::bind_front(finish, read_all(config_))); });
+    reader_ = std::jthread([this, finish, present = config_.access.named] {
+      boost::asio::post(loop_, std::bind_front(finish, read_all(config_.file, present)));
+    });
   } catch (const std::system_error&) {
     finish(net::failure("the machine has no thread to spare"));
   }

@@ -25,7 +25,7 @@ class Reloader {
   // Keeps a SIGHUP that comes before there is a Reloader, which would otherwise end the daemon.
   static void hold_signal();
 
-  Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply);
+  Reloader(boost::asio::io_context& loop, const Config& config, Apply apply);
 
   bool is_under_way() const;  // From the moment of the signal.
 
@@ -34,7 +34,7 @@ class Reloader {
   void begin();
 
   boost::asio::io_context& loop_;
-  std::filesystem::path config_;
+  const Config& config_;
   Apply apply_;
   boost::asio::signal_set signals_;  // It keeps a signal that comes while we are reading.
   std::jthread reader_;

@@ -36,6 +36,24 @@ std::string origin_of(const Fd& folder, std::uint64_t inode, const mounts::Mount
                      handle != 0 ? handle : digest(fmt::format("{} {} {}", mount.type, mount.source, inode)));
 }
 
+std::string random_marker() { return fmt::format("{:08x}{:08x}", arc4random(), arc4random()); }
+
+// The marker gets its name only once it is whole. By `link`, only if nobody else has been quicker.
+OrErrno<void> write_marker(const std::string& folder, const std::string& marker,
+                           int (*give_name)(const char*, const char*)) {
+  const std::string draft = fmt::format("{}-{}", marker_in(folder), marker);
+  // With fs.protected_regular, O_CREAT in a sticky folder fails for a root that the server squashes.
+  if (mknod(draft.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0) return tl::unexpected(errno);
+  const Fd file(open(draft.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  const std::string line = marker + '\n';
+  const bool is_put = file && write(file.get(), line.data(), line.size()) == std::ssize(line) &&
+                      fchmod(file.get(), 0444) == 0 && fsync(file.get()) == 0 &&
+                      (give_name(draft.c_str(), marker_in(folder).c_str()) == 0 || errno == EEXIST);
+  const int error = errno;
+  unlink(draft.c_str());
+  return is_put ? OrErrno<void>() : tl::unexpected(error);
+}
+
 }  // namespace
 
 OrErrno<FolderSighting> look_at_folder(const std::string& path) {
@@ -65,25 +83,18 @@ OrErrno<FolderSighting> look_at_folder(const std::string& path) {
   return seen;
 }
 
-// The link gives the marker its name only once it is whole, and only if nobody else has been quicker.
 OrErrno<void> put_marker(const std::string& folder, const std::string& marker) {
-  const std::string draft = fmt::format("{}-{}", marker_in(folder), marker);
-  // With fs.protected_regular, O_CREAT in a sticky folder fails for a root that the server squashes.
-  if (mknod(draft.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0) return tl::unexpected(errno);
-  const Fd file(open(draft.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
-  const std::string line = marker + '\n';
-  const bool is_put = file && write(file.get(), line.data(), line.size()) == std::ssize(line) &&
-                      fchmod(file.get(), 0444) == 0 && fsync(file.get()) == 0 &&
-                      (link(draft.c_str(), marker_in(folder).c_str()) == 0 || errno == EEXIST);
-  const int error = errno;
-  unlink(draft.c_str());
-  return is_put ? OrErrno<void>() : tl::unexpected(error);
+  return write_marker(folder, marker, link);
+}
+
+OrErrno<FolderSighting> mark_folder_anew(const std::string& path) {
+  return write_marker(path, random_marker(), rename).and_then([&] { return look_at_folder(path); });
 }
 
 OrErrno<FolderSighting> mark_folder(const std::string& path) {
   OrErrno<FolderSighting> seen = look_at_folder(path);
   if (!seen || !seen->marker.empty() || seen->is_automounter || !seen->is_open_to_all) return seen;
-  const OrErrno<void> put = put_marker(path, fmt::format("{:08x}{:08x}", arc4random(), arc4random()));
+  const OrErrno<void> put = put_marker(path, random_marker());
   if (!put && (put.error() == EROFS || put.error() == EACCES || put.error() == EPERM)) return seen;
   return put.and_then([&] { return look_at_folder(path); });
 }

@@ -10,6 +10,8 @@ namespace vproc::os {
 OrErrno<mounts::FolderSighting> look_at_folder(const std::string& path);
 // The same, once it has been given a marker, unless it has one or takes none.
 OrErrno<mounts::FolderSighting> mark_folder(const std::string& path);
+// The same, with a new marker in place of the one that it has.
+OrErrno<mounts::FolderSighting> mark_folder_anew(const std::string& path);
 // One that is there already stays.
 OrErrno<void> put_marker(const std::string& folder, const std::string& marker);
 

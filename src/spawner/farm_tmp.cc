@@ -97,11 +97,11 @@ os::Fd provide_folder(const std::string& scratch, const char* name) {
 }
 
 // Nothing is made in a folder that has none, since it may be a bare mount point.
-std::string marker_of(const std::string& scratch) {
+mounts::FolderSighting look_at_marked(const std::string& scratch) {
   const OrErrno<mounts::FolderSighting> seen = os::look_at_folder(scratch);
   if (!seen) throw std::system_error(seen.error(), std::generic_category(), "cannot find " + scratch);
   if (seen->marker.empty()) throw std::runtime_error(scratch + " has no marker");
-  return seen->marker;
+  return *seen;
 }
 
 std::pair<std::uint64_t, std::uint64_t> identity_of(const std::string& scratch) {
@@ -128,7 +128,7 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
     if (ties::is_replaced(scratch) || ties::is_replaced(std::filesystem::weakly_canonical(scratch).native()))
       throw std::runtime_error(fmt::format("they would hide {}: choose another `scratch`", scratch));
   }
-  const std::string marker = scratch.empty() ? "" : marker_of(scratch);
+  const mounts::FolderSighting seen = scratch.empty() ? mounts::FolderSighting() : look_at_marked(scratch);
   const bool is_remounted = !scratch.empty() && make_exact(scratch, declared);
   for (const auto& [path, name] : ties::farms_places) {
     // This also hides the machine's own while the farm's is being replaced.
@@ -144,8 +144,9 @@ FarmTmp make_namespace(const std::string& scratch, const mounts::Declarations& d
     mkdir((scratch + "/history").c_str(), 0755);
   }
   if (scratch.empty()) return {std::move(space)};
-  FarmTmp made{std::move(space), is_remounted, marker, identity_of(scratch)};
-  if (marker_of(scratch) != marker) throw std::runtime_error(scratch + " has just been mounted");
+  FarmTmp made{std::move(space), is_remounted, seen, identity_of(scratch)};
+  if (look_at_marked(scratch).marker != seen.marker)
+    throw std::runtime_error(scratch + " has just been mounted");
   return made;
 }
 
@@ -169,7 +170,7 @@ bool can_mount(const std::string& scratch, const mounts::Declarations& declared)
 bool renew_marker(const std::string& scratch, const FarmTmp& made) {
   const std::string path = fmt::format("{}/{}", scratch, mounts::FolderSighting::marker_name);
   return access(path.c_str(), F_OK) != 0 && errno == ENOENT && identity_of(scratch) == made.identity &&
-         os::put_marker(scratch, made.marker);
+         os::put_marker(scratch, made.scratch.marker);
 }
 
 // Likewise.
@@ -178,7 +179,7 @@ bool renew(const ties::FarmsPlace& place, const std::string& scratch, const Farm
   const bool is_removed =
       stat(place.path, &found) == 0 ? found.st_nlink == 0 : errno == ESTALE || errno == ENOENT;
   if (!is_removed) return false;
-  if (identity_of(scratch) != made.identity && marker_of(scratch) != made.marker)
+  if (identity_of(scratch) != made.identity && look_at_marked(scratch).marker != made.scratch.marker)
     throw std::runtime_error(scratch + " is another folder now");
   const os::Fd fresh = copy_mount(provide_folder(scratch, place.name).get(), "");
   require(fresh && umount2(place.path, MNT_DETACH) == 0 && attach(fresh, place.path),

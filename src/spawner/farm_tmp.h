@@ -6,6 +6,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "mounts/folder_sighting.h"
 #include "mounts/verdict.h"
 #include "os/fd.h"
 
@@ -14,8 +15,8 @@ namespace vproc::spawner {
 struct FarmTmp {
   os::Fd space;  // A mount namespace that has them, from which each agent copies them.
   bool is_remounted =
-      false;           // The machine's own mount of the scratch folder has caches, and theirs has none.
-  std::string marker;  // Of the scratch folder.
+      false;  // The machine's own mount of the scratch folder has caches, and theirs has none.
+  mounts::FolderSighting scratch;  // As the machine had it. A copy of it would have its marker too.
   std::pair<std::uint64_t, std::uint64_t> identity;  // Its device and inode, in `space`.
 };
 

@@ -27,6 +27,8 @@ has_frames() { on 1 vp frames --json "$1" | jq -e "length >= $2" >/dev/null; }
 PATH=/mnt/installed:$PATH
 is_from_0_4() { [ -e has-kept-frames ]; }
 [[ $(vp run --help) != *--after* ]] || touch has-kept-frames
+# That release named receipts by a folder that each attempt had in place of this one, so no later attempt could use them.
+! is_from_0_4 || unset XDG_RUNTIME_DIR
 ignored='' plan='--cores 4' machines 3 # The wide shot holds seven cores.
 caching='' file_server 1 2 3
 ! is_from_0_4 || mark 1 /mnt/files

@@ -21,7 +21,8 @@ using net::failure;
 
 const std::string ignored = SharedFolder{}.text();
 
-// The folder keeps its tag, and its marker if it has one. The word for its server lasts while it stays there.
+// The folder keeps its tag. Its marker, and the word for its server, last while it stays on that server: the
+// copy that it has left behind has the marker too.
 Outcome<SharedFolder> mark(const std::string& path, const FolderSettings& present) {
   if (const auto objection = likeness::objection_to_folder_setting(path, "inode 0"))
     return failure(fmt::format("{} {}", path, *objection));
@@ -30,8 +31,18 @@ Outcome<SharedFolder> mark(const std::string& path, const FolderSettings& presen
                             : SharedFolder{};
   auto seen = os::look_at_folder(path);
   const bool has_marker = seen && before.kind == SharedFolder::Kind::marker && seen->marker == before.proof;
+  const bool has_moved =
+      has_marker && seen->is_served && !before.origin.empty() && before.origin != seen->origin;
   if (has_marker && seen->is_served && std::exchange(before.origin, seen->origin) != seen->origin)
     before.is_counted = false;
+  if (has_moved) {
+    seen = os::mark_folder_anew(path);
+    if (!seen)
+      return failure(
+          fmt::format("{} has moved, and cannot be given a new marker: {}. Remove its {} on its server", path,
+                      describe_errno(seen.error()), mounts::FolderSighting::marker_name));
+    before.proof = seen->marker;
+  }
   if (has_marker || (seen && before.kind != SharedFolder::Kind::marker && before.is_same(*seen)))
     return before;
   if (seen && before.is_served && !seen->is_served)
@@ -126,6 +137,13 @@ int list(const FolderSettings& settings) {
   return success;
 }
 
+bool is_new_and_bare(const std::string& path, const FolderSettings& present) {
+  const auto declared = likeness::shared_folders_in(present);
+  const auto seen = os::look_at_folder(path);
+  return seen && seen->is_bare && may_be_bare(path) &&
+         !(declared.contains(path) && declared.at(path).is_same(*seen));
+}
+
 bool is_served(const std::string& path) {
   const auto seen = os::look_at_folder(path);
   return seen && (seen->is_served || seen->is_automounter);
@@ -143,6 +161,14 @@ int cluster_mark(const MarkOptions& options) {
   if (paths.empty() && !node->is_callers_worker)
     return complain(final_no, "this machine is no worker: name the folders, or run this on one that is");
 
+  for (const std::string& path : paths) {
+    if (!options.ignores && is_new_and_bare(path, node->settings))
+      return complain(final_no,
+                      fmt::format("{} is an empty folder on this machine's own disk, as if its mount had "
+                                  "failed: mark it on a machine that mounts it",
+                                  path));
+  }
+
   Outcome<FolderSettings> settings = FolderSettings{};
   if (options.ignores) {
     for (const std::string& path : paths) (*settings)[path] = ignored;
@@ -152,7 +178,7 @@ int cluster_mark(const MarkOptions& options) {
   if (!settings) return complain(final_no, settings.error());
   for (const std::string& path : paths) {
     SharedFolder folder = SharedFolder::parse(settings->at(path)).value_or(SharedFolder{});
-    if (!options.counts_changes || !options.tag.empty()) folder.tag = options.tag;
+    if (!options.tag.empty()) folder.tag = options.tag;
     settings->at(path) = folder.text();
   }
   if (options.counts_changes) note_counted(*settings, options.ignores);
