@@ -10,7 +10,7 @@ Found by an independent test of the operator's tools.
 
 **Elsewhere.** By reading: after `vp tag --unexpect`; after a forgotten machine's number has been given to another; and for a running frame that is evicted or retried while its node has nothing else queued, since an empty queue ends the exceptions.
 
-**Fix.** A need that has waited goes on waiting on any node while no machine on record has its tags, if tags have ever been edited.
+**Fix.** The view names each tag that `vp tag` has taken from its last node, and a need that has waited for one goes on waiting on any node. To excuse every tag that no machine has was tried first, and also excused a machine that had returned without it.
 
 **What is left.** A frame's next attempt is judged anew, and so is a need that is too large for the machines that still have the tag.
 

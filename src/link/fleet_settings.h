@@ -7,6 +7,8 @@ namespace vproc {
 
 // Its value is the last view that forgot a node or changed a node's tags.
 inline constexpr const char* last_edit_key = "edited";
+// With a tag that `vp tag` has taken from its last node, until it gives that to any.
+inline constexpr std::string_view removed_tag_prefix = "removed:";
 inline constexpr std::string_view expected_prefix = "expected:";
 inline constexpr std::size_t most_expected_tags = 32;  // Each view carries them all to every node.
 

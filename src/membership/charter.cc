@@ -286,7 +286,13 @@ bool Charter::edit(const RecordEdit& edit) {
     // A tag counts only once the node has proved the folders that go with it.
     const bool is_new = is_wanted && !nodes.at(edit.node).member.capacity.tags.contains(tag);
     if (is_new && has_folder_for(tag, folders)) heed(edit.node, FolderProof::none);
+    const auto has_it = [&tag = tag](const auto& entry) {
+      return !is_forgotten(entry.second.member) && entry.second.member.capacity.tags.contains(tag);
+    };
+    const bool was_had = std::ranges::any_of(nodes, has_it);
     change_tag(amend(edit.node), tag, is_wanted);
+    if (was_had != std::ranges::any_of(nodes, has_it))
+      set(std::string(removed_tag_prefix) + tag, was_had ? "yes" : "");
   }
   if (edit.forgets) forget(edit.node);
   set(last_edit_key, std::to_string(number));

@@ -5,13 +5,12 @@
 namespace vproc::room {
 
 bool KnownNodes::could_meet(const Demand& demand, bool has_waited) {
-  if ((has_waited && exceptions_.contains(demand.need)) || is_expected(demand) ||
-      any_suits(demand, has_waited))
-    return true;
-  // The exception stays with the node that had it queued when its tags were taken from their last machine.
-  return has_waited && !demand.reach.machine && !demand.need.tags.empty() &&
-         roster_.view().settings.contains(last_edit_key) &&
-         !any_suits({.need = {.tags = demand.need.tags}}, true);
+  const auto is_removed = [this](const std::string& tag) {
+    return roster_.view().settings.contains(std::string(removed_tag_prefix) + tag);
+  };
+  const bool awaits_tag = !demand.reach.machine && std::ranges::any_of(demand.need.tags, is_removed);
+  return (has_waited && (awaits_tag || exceptions_.contains(demand.need))) || is_expected(demand) ||
+         any_suits(demand, has_waited);
 }
 
 bool KnownNodes::any_suits(const Demand& demand, bool counts_forgotten) {
