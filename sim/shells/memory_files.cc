@@ -217,7 +217,7 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
           },
           [&](const local::AppendToLog&) { reply = tl::unexpected(ENOSYS); },
           [&](const local::ReadLog&) { reply = tl::unexpected(ENOSYS); }, [](const local::Checkpoint&) {},
-          [](const local::ProvideFolder&) {},
+          [](const local::ProvideFolder&) {}, [](const local::MarkRun&) {},
           [&](const local::Unlink& file) { disk_for(file.path).remove(file.path); },
           [&](const local::MakeReceipt& file) { disk_for(file.path).create(file.path)->write(0, file.text); },
           [&](const local::Remove& removal) { own_.remove(removal.path); }},

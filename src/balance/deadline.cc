@@ -62,7 +62,7 @@ void Deadline::announce_end(const room::Hold& hold, const Lease& lease) const {
   const bool is_unheard = holder != nullptr
                               ? holder->ppid() == init_pid && holder->pid() != leader_of(tenant.job().id)
                               : hold.peers().empty();
-  if (is_unheard) tenant.add_notice({.text = std::string(need_lost), .nodes = {tenant.node()}});
+  if (is_unheard) tenant.add_notice({std::string(work_lost)});
   if (lease.is_attempt && !is_unheard) return;
   announce(tenant, true);
   note_loss(tenant);
@@ -168,7 +168,8 @@ void Deadline::press_process(Vproc& process) {
   const bool cannot_wait = is_elusive(process) && is_time_to_kill;
   if (!is_slow && !cannot_wait && !drain_.is_stuck(process.pid())) return;
   const Uid user = process.job().uid;
-  if (terminated_.insert(process.pid()).second) {
+  // One that has died loses nothing: it only waits, as for its writes to land.
+  if (!Kernel::has_died(process) && terminated_.insert(process.pid()).second) {
     announce(process, false);
     note_loss(process);
     strike(process.job());

@@ -554,6 +554,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
                 .allows_loss = request.allows_loss};
   job.may_overlap = request.may_overlap && request.has_attempts();
   job.overlapped = plan.overlapped;
+  job.counts_losses = request.has_retry_option || request.retries > 0 || !request.needs.empty();
   job.begun_by = plan.begun_by;
   if (request.follows && request.checks_result) job.result_check = ResultCheck::due;
   const bool copies_script = plan.lacks_script();

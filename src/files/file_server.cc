@@ -12,6 +12,7 @@
 #include "files/folders.h"
 #include "files/log_files.h"
 #include "files/own_mounts.h"
+#include "files/run_marks.h"
 #include "ties/places.h"
 
 namespace vproc::files {
@@ -39,6 +40,7 @@ OrErrno<std::string> perform_unwalked(SharedPaths* shared, const PathOperation& 
   const local::Request* request = tend != nullptr ? &tend->request : nullptr;
   const auto encoded = [](const local::Reply& reply) { return encode(reply); };
   if (const auto* stamp = std::get_if<local::Stamp>(request)) return take_stamps(*stamp, shared).map(encoded);
+  if (const auto* run = std::get_if<local::MarkRun>(request)) return mark_run(*run, shared).map(encoded);
   if (const auto* file = std::get_if<local::Unlink>(request)) return unlink_file(*file, shared).map(encoded);
   if (const auto* log = std::get_if<local::ReadLog>(request)) return read_log(*log, shared).map(encoded);
   if (const auto* folder = std::get_if<local::Checkpoint>(request))

@@ -15,6 +15,7 @@
 #include "files/links.h"
 #include "files/log_files.h"
 #include "files/operations.h"
+#include "files/run_marks.h"
 #include "files/tmpdir.h"
 #include "os/empty_folder.h"
 #include "os/own_folder.h"
@@ -247,6 +248,7 @@ Outcome carry_out(const local::Unlink& file) { return unlink_file(file, nullptr)
 Outcome carry_out(const local::ProvideFolder& folder) { return provide_folder(folder, nullptr); }
 Outcome carry_out(const local::AppendToLog& request) { return append_to_log(request); }
 Outcome carry_out(const local::ReadLog& request) { return read_log(request, nullptr); }
+Outcome carry_out(const local::MarkRun& run) { return mark_run(run, nullptr); }
 Outcome carry_out(const local::Claim& claim) { return make_claim(claim); }
 Outcome carry_out(const local::Checkpoint& folder) { return tend_checkpoint(folder, nullptr); }
 

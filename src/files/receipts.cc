@@ -64,7 +64,10 @@ class Stamps {
         with_links_(request.with_links),
         passes_over_special_files_(request.is_of_each),
         shared_(shared),
-        start_(start) {}
+        start_(start),
+        has_log_(!request.log.empty()) {
+    if (has_log_) log_ = fresh_status(shared, start, request.log);
+  }
 
   OrErrno<void> add(const std::string& path);
   Duration tick() const { return tick_; }  // To be waited out.
@@ -79,11 +82,17 @@ class Stamps {
   void add_link(const fs::path& name, const struct statx& end);
   void add_links_on(const fs::path& path, const struct statx& end);
   void note_change(statx_timestamp time);
+  bool is_log(const struct statx& file) const {
+    return log_ && std::tie(file.stx_ino, file.stx_dev_major, file.stx_dev_minor) ==
+                       std::tie(log_->stx_ino, log_->stx_dev_major, log_->stx_dev_minor);
+  }
 
   const Purpose purpose_;
   const bool with_links_, passes_over_special_files_;
   SharedPaths* const shared_;
   const int start_;
+  const bool has_log_;
+  OrErrno<struct statx> log_ = tl::unexpected(ENOENT);
   std::string text_, links_;
   std::set<fs::path> tried_as_links_;
   std::size_t files_ = 0, depth_ = 0;
@@ -107,6 +116,11 @@ OrErrno<void> Stamps::add(const std::string& path) {
     Writer{text_}(path);
     return {};
   }
+  if (found && depth_ != 0 && is_log(*found)) return {};
+  if (found && has_log_ && S_ISDIR(found->stx_mode)) {
+    Writer{text_}(path, std::uint64_t{found->stx_ino});
+    return add_contents(path);
+  }
   if (found && purpose_ == Purpose::outputs) {
     found = sync_at(start_, path).and_then([&] { return status_of(path); });
     // If the name is lost, so is the receipt's use, and nothing else.
@@ -127,7 +141,11 @@ OrErrno<void> Stamps::add_contents(const std::string& folder) {
   if (!names) return tl::unexpected(names.error());
   ++depth_;
   for (const std::string& name : *names) {
-    if (const OrErrno<void> added = add(fs::path(folder) / name); !added) return added;
+    const std::size_t depth = depth_;
+    const OrErrno<void> added = add(fs::path(folder) / name);
+    if (!added && added.error() != ENOENT && added.error() != ESTALE) return added;
+    if (!added) Writer{text_}(name);  // Another program has just removed it.
+    depth_ = depth;
   }
   --depth_;
   return {};
@@ -171,7 +189,7 @@ std::string stamp_of_one(const local::Stamp& request, const std::string& file, S
   if (added) return stamps.digest();
   const auto found = fresh_status(shared, start, file);
   const bool is_missing = !found && (found.error() == ENOENT || found.error() == ENOTDIR);
-  return std::string(is_missing ? local::Stamp::missing : local::Stamp::unknown);
+  return is_missing ? std::string(local::Stamp::missing) : local::Stamp::unknown(added.error());
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/only_at_home.h"
 #include "frames/survivors.h"
@@ -64,6 +65,36 @@ bool needs_real_descriptor(const OpenFileStatus& file) {
   return is_nameless(file) && (file.path.starts_with("/memfd:") || (file.file.mode & S_IXUSR) != 0);
 }
 
+// A job that can be run again keeps its checkpoints and marks with its receipts.
+local::Checkpoint root_of_checkpoints(const Subject& need) {
+  using enum local::Checkpoint::Place;
+  const Job& job = need.self.job();
+  if (!job.receipts.empty()) return {job.receipts, receipts};
+  if (!job.tmpdir.empty()) return {job.tmpdir, tmpdir};
+  return {need.streams.are_machines_apart() ? need.folder.path : "/var/tmp", loose};
+}
+
+// It names no file if no run can follow. An input that is changed in place is left alone, and so is the log.
+local::MarkRun marks_of(const Subject& need, const Deed& deed) {
+  if (!need.may_run_again) return {};
+  const auto whole = [&](const std::string& file) {
+    return (std::filesystem::path(need.folder.path) / file).lexically_normal();
+  };
+  std::set<std::filesystem::path> others{whole(deed.log)};
+  std::ranges::transform(need.files.inputs, std::inserter(others, others.end()), whole);
+  const local::Checkpoint root = root_of_checkpoints(need);
+  local::MarkRun request{.path = need.folder.path, .marks = root.path, .run = need.run};
+  std::ranges::copy_if(need.files.outputs, std::back_inserter(request.files),
+                       [&](const std::string& file) { return !others.contains(whole(file)); });
+  if (root.place == local::Checkpoint::Place::loose) {
+    const Job& job = need.self.job();
+    std::string name;
+    Writer{name}(job.id, job.uid, job.began_ns);
+    request.marks += "/.vp-runs-" + digest_of(name);
+  }
+  return request;
+}
+
 void tell(const Subject& need, std::string text) {
   need.self.add_notice({.text = std::move(text), .forbids_success = false});
 }
@@ -106,10 +137,12 @@ std::optional<OrErrno<std::string>> DeedChecks::look_at_inputs(const Subject& ne
   return stamp(need, {.files = need.files.inputs, .purpose = purpose, .with_links = true});
 }
 
-std::optional<std::vector<std::string>> DeedChecks::look_at_outputs(const Subject& need, Purpose purpose) {
-  const auto stamps = stamp(need, {.files = need.files.outputs, .purpose = purpose, .is_of_each = true});
+std::optional<std::vector<std::string>> DeedChecks::look_at_outputs(const Subject& need, Purpose purpose,
+                                                                    const std::string& log) {
+  const auto stamps =
+      stamp(need, {.files = need.files.outputs, .purpose = purpose, .is_of_each = true, .log = log});
   if (!stamps) return std::nullopt;
-  return local::Stamp::each_in(stamps->value_or(""), need.files.outputs.size());
+  return local::Stamp::each_in(*stamps, need.files.outputs.size());
 }
 
 // A file that cannot be described has no mode.
@@ -134,7 +167,7 @@ std::optional<std::string> DeedChecks::find_bar_to_skipping(const Subject& need,
   if (next_descriptor_ == STDOUT_FILENO) deed.side_files.clear();
   for (; next_descriptor_ <= STDERR_FILENO; ++next_descriptor_) {
     const std::optional<bool> is_fit =
-        deed.has_log ? true : is_log(need, need.descriptors.get(next_descriptor_));
+        !deed.log.empty() ? true : is_log(need, need.descriptors.get(next_descriptor_));
     if (!is_fit) return std::nullopt;
     if (*is_fit) continue;
     return fmt::format("its {} is not the job's own, /dev/null, --log or a file that is opened with >>",
@@ -205,27 +238,37 @@ std::optional<bool> DeedChecks::is_done(const Subject& need, Deed& deed) {
 }
 
 bool DeedChecks::stamp_outputs(const Subject& need, Deed& deed, Purpose purpose) {
-  if (!deed.outputs_before) deed.outputs_before = look_at_outputs(need, purpose);
+  if (!deed.outputs_before) deed.outputs_before = look_at_outputs(need, purpose, deed.log);
   return deed.outputs_before.has_value();
 }
 
-// The folder is named by all that the work in it depends on, so nobody has to know who wrote it. A job that
-// can be run again keeps it with its receipts.
+// The folder is named by all that the work in it depends on, so nobody has to know who wrote it.
 local::Checkpoint DeedChecks::checkpoint_of(const Subject& need, const Deed& deed) {
-  using enum local::Checkpoint::Place;
   const Job& job = need.self.job();
-  const auto place = !job.receipts.empty() ? receipts : !job.tmpdir.empty() ? tmpdir : loose;
-  const std::string elsewhere = need.streams.are_machines_apart() ? need.folder.path : "/var/tmp";
+  local::Checkpoint folder = root_of_checkpoints(need);
   std::string name;
   Writer{name}(deed.digest, need.files.inputs, need.files.outputs);
-  if (place == loose) Writer{name}(job.id, job.uid, job.began_ns);
-  const std::string& root = place == receipts ? job.receipts : place == tmpdir ? job.tmpdir : elsewhere;
-  return {.path = fmt::format("{}/.vp-checkpoint-{}/{}", root, digest_of(name), digest_of(deed.inputs)),
-          .place = place};
+  if (folder.place == local::Checkpoint::Place::loose) Writer{name}(job.id, job.uid, job.began_ns);
+  folder.path += fmt::format("/.vp-checkpoint-{}/{}", digest_of(name), digest_of(deed.inputs));
+  return folder;
 }
 
 bool DeedChecks::prepare(const Subject& need, Deed& deed) {
-  if (!stamp_outputs(need, deed, Purpose::inputs)) return false;
+  return open_checkpoint(need, deed) && mark_run(need, deed) && stamp_outputs(need, deed, Purpose::inputs);
+}
+
+// Each run is judged by what it has itself done to the outputs.
+bool DeedChecks::mark_run(const Subject& need, Deed& deed) {
+  if (deed.has_marked_run || need.goes_on) return true;
+  if (local::MarkRun request = marks_of(need, deed); !request.files.empty()) {
+    if (deed.has_checkpoint == true) request.step = local::MarkRun::Step::go_on_from_checkpoint;
+    if (!perform(need, [&] { return Io::stamp(request).within(need.folder); })) return false;
+  }
+  deed.outputs_before.reset();
+  return deed.has_marked_run = true;
+}
+
+bool DeedChecks::open_checkpoint(const Subject& need, Deed& deed) {
   if (deed.inputs.empty() && !need.files.inputs.empty()) {
     const auto digest = look_at_inputs(need, Purpose::inputs);
     if (!digest) return false;
@@ -304,19 +347,21 @@ bool DeedChecks::write_mark(const Subject& need, const std::string& path, const 
   return made.has_value();
 }
 
-void DeedChecks::pledge(const Subject& need, const Deed& deed, std::string_view log, bool is_again) {
+void DeedChecks::pledge(const Subject& need, const Deed& deed, bool is_again) {
   Pledge pledge{.folder = need.folder,
                 .outputs = need.files.outputs,
                 .outputs_before = deed.outputs_before.value_or(std::vector<std::string>()),
                 .checkpoint = checkpoint_of(need, deed),
-                .follows_failure = deed.follows_failure};
+                .follows_failure = deed.follows_failure,
+                .log = deed.log,
+                .marks = marks_of(need, deed)};
   std::vector<std::uint64_t> watched;
   if (deed.may_be_skipped && deed.inputs != no_stamps) {
     pledge.stem = stem_of(need, deed.digest) + without_links(deed.inputs);
     pledge.inputs = need.files.inputs;
     pledge.inputs_stamps = deed.inputs;
     pledge.side_files = deed.side_files;
-    pledge.writes_clients_file = writes_clients_file(need, log);
+    pledge.writes_clients_file = writes_clients_file(need, deed.log);
     watched = watch_streams(need);
   }
   Kernel::pledge(need.self, encode(pledge), watched, is_again);

@@ -12,7 +12,7 @@ namespace vproc::frames {
 struct Deed {
   std::string digest;          // Of the command, its directory and its environment.
   std::string earlier_digest;  // What an earlier release made of those, if that differs.
-  bool has_log = false;        // By --log, so that its stdout and stderr do not matter.
+  std::string log;             // By --log, so that its stdout and stderr do not matter.
   bool is_to_do = false;       // No receipt has been found.
   bool may_be_skipped = false;
   std::vector<SideFile> side_files;
@@ -23,10 +23,12 @@ struct Deed {
   std::string inputs;  // Their stamps.
   std::optional<bool> has_checkpoint;
   bool follows_failure = false;
+  bool has_marked_run = false;
 
   void leave_room() {
     inputs.clear();
     has_checkpoint.reset();
+    has_marked_run = false;
   }
 };
 
@@ -45,6 +47,9 @@ class DeedChecks {
     const WorkingFolder& folder;
     const room::NeedFiles& files;
     std::string_view make_flags;
+    local::MarkRun::Run run;
+    bool may_run_again = false;
+    bool goes_on = false;  // With a kept frame, which is the same run.
   };
 
   std::optional<bool> is_done(const Subject& need, Deed& deed);
@@ -52,7 +57,7 @@ class DeedChecks {
   bool prepare(const Subject& need, Deed& deed);  // For a need that has its room.
   static local::Checkpoint checkpoint_of(const Subject& need, const Deed& deed);  // After that.
   // As the command begins. `is_again` if it has been put back in the queue since it last did.
-  static void pledge(const Subject& need, const Deed& deed, std::string_view log, bool is_again);
+  static void pledge(const Subject& need, const Deed& deed, bool is_again);
 
   bool remove_checkpoint(const Subject& need, Deed& deed);
 
@@ -65,7 +70,8 @@ class DeedChecks {
 
   // The digest of its inputs' stamps, with their links.
   std::optional<OrErrno<std::string>> look_at_inputs(const Subject& need, local::Stamp::Purpose purpose);
-  std::optional<std::vector<std::string>> look_at_outputs(const Subject& need, local::Stamp::Purpose purpose);
+  std::optional<std::vector<std::string>> look_at_outputs(const Subject& need, local::Stamp::Purpose purpose,
+                                                          const std::string& log = {});
 
  private:
   enum class Step : std::uint8_t { descriptors, inputs, outputs, receipt, claim };
@@ -76,6 +82,8 @@ class DeedChecks {
   std::optional<OpenFileStatus> describe(const Subject& need, const Stream& file);
   std::optional<std::string> find_bar_to_skipping(const Subject& need, Deed& deed);
   std::optional<bool> is_log(const Subject& need, const Stream& stream);
+  bool open_checkpoint(const Subject& need, Deed& deed);
+  bool mark_run(const Subject& need, Deed& deed);
   std::optional<bool> claim_receipt(const Subject& need, const Deed& deed);
 
   Io io_;

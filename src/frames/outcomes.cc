@@ -19,7 +19,11 @@ using Outcome = KernelHooks::Outcome;
 struct DueReceipt {
   std::string path;
   std::vector<SideFile> side_files;
+  WorkingFolder folder;
+  local::MarkRun marks;
 };
+
+constexpr Duration rest_in_shortage = 200ms;
 
 Notice no_receipt(std::string_view reason) {
   return {.text = "a need that succeeded will run again in a later attempt, since " + std::string(reason),
@@ -32,20 +36,27 @@ std::filesystem::path path_of(const Pledge& pledge, const std::string& output) {
 
 }  // namespace
 
-Outcomes::Outcomes(Kernel& kernel, FileSystem& files) : kernel_(kernel), files_(files) {
-  kernel.hooks().record_end = [this](const Vproc& process, Status status, bool was_cut_short,
+Outcomes::Outcomes(Kernel& kernel, FileSystem& files)
+    : kernel_(kernel), files_(files), shortage_timer_(kernel.timers(), [this] {
+        for (const auto& again : std::exchange(postponed_, {})) again();
+      }) {
+  kernel.hooks().record_end = [this](const Vproc& process, KernelHooks::RunEnd end,
                                      const std::vector<std::string>& pledges,
                                      const std::function<void(Outcome)>& done) {
     const auto all = std::make_shared<Outcome>();
     const auto one_less = after_all(pledges.size(), [all, done] { done(*all); });
     const auto gather = [all, one_less](const Outcome& one) {
       std::ranges::copy(one.receipts, std::back_inserter(all->receipts));
-      all->lacks_output |= one.lacks_output;
+      all->has_failed |= one.has_failed;
       one_less();
     };
     for (const std::string& bytes : pledges) {
-      Run run{process.pid(), decode<Pledge>(bytes).value_or(Pledge{}), was_cut_short, gather};
-      judge(process, status, std::make_shared<Run>(std::move(run)));
+      Run run{process.pid(),
+              decode<Pledge>(bytes).value_or(Pledge{}),
+              {.doubt = end.doubt, .was_cut_short = end.was_cut_short},
+              gather};
+      run.evidence.is_pledged_receipt = !run.pledge.stem.empty();
+      judge(process, end.status, std::make_shared<Run>(std::move(run)));
     }
   };
   kernel.hooks().record_skip = [this](const Job& job, const std::string& mark, const std::string& names,
@@ -64,9 +75,12 @@ Outcomes::Outcomes(Kernel& kernel, FileSystem& files) : kernel_(kernel), files_(
 }
 
 void Outcomes::judge(const Vproc& process, Status status, const RunPtr& run) {
+  const Pledge& pledge = run->pledge;
   const bool gave_0 = status == Status::exited(0);
-  if (run->pledge.checkpoint.place == local::Checkpoint::Place::loose && (!gave_0 || run->was_cut_short))
-    hooks_.left_loose(process.job(), run->pledge.checkpoint);
+  // It goes as a checkpoint's parent does.
+  if (pledge.checkpoint.place == local::Checkpoint::Place::loose && !pledge.marks.files.empty())
+    hooks_.left_loose(process.job(), {pledge.marks.marks + "/any"});
+  if (!gave_0 || run->evidence.was_cut_short) leave_loose(process.job(), pledge);
   const Tenancy* tenancy = Kernel::tenancy_of(process);
   if (tenancy != nullptr && tenancy->attempt.or_blank().is_skipped) return run->done({});
   // It has outlived its script, so no need is left to remove its checkpoint.
@@ -75,125 +89,141 @@ void Outcomes::judge(const Vproc& process, Status status, const RunPtr& run) {
     request.step = local::Checkpoint::Step::remove;
     return files_.tend(process.job(), request, lifetime_.guard([run](const auto&) { run->done({}); }));
   }
-  if (gave_0) return check_outputs(process, run);
+  if (gave_0 && run->evidence.doubt != Doubt::none) return carry_out(process, run, verdict_on(run->evidence));
+  if (gave_0) return look_at_outputs(process, run);
   if (!Terms::Reasons{.fail = true}.include(status)) return run->done({});
-  conclude(process, run, /*has_failed=*/true);
+  conclude(process, run, {}, /*has_failed=*/true);
+}
+
+void Outcomes::leave_loose(const Job& job, const Pledge& pledge) {
+  if (pledge.checkpoint.place == local::Checkpoint::Place::loose) hooks_.left_loose(job, pledge.checkpoint);
 }
 
 // Invariant: stamps count only if they were taken while the command's exit was unreported. After that, which
 // SIGKILL can bring about, the files may be another attempt's, and half written.
 void Outcomes::stamp(const Vproc& process, const RunPtr& run, local::Stamp request, const Replied& then) {
-  const auto stamped = [this, then, pid = run->pid](const OrErrno<local::Reply>& reply) {
-    if (const Vproc* ended = kernel_.awaiting_receipt(pid)) then(*ended, reply);
-  };
   request.path = run->pledge.folder.path;
+  const auto stamped = [this, run, request, then](const OrErrno<local::Reply>& reply) {
+    const Vproc* ended = kernel_.awaiting_receipt(run->pid);
+    if (ended == nullptr) return;
+    if (reply || (reply.error() != too_many_agents && reply.error() != out_of_processes))
+      return then(*ended, reply.map(&local::Reply::digest));
+    postponed_.emplace_back([this, run, request, then] {
+      if (const Vproc* still = kernel_.awaiting_receipt(run->pid)) stamp(*still, run, request, then);
+    });
+    shortage_timer_.set_within(rest_in_shortage);
+  };
   files_.within(run->pledge.folder, [&] { files_.tend(process.job(), request, lifetime_.guard(stamped)); });
 }
 
-bool Outcomes::is_local(const Pledge& pledge, const std::string& output) const {
-  return files_.is_local(path_of(pledge, output).lexically_normal().native());
-}
-
-// A file of one machine's own may have been made on another machine than this.
-void Outcomes::check_outputs(const Vproc& process, const RunPtr& run) {
-  const auto stamped = [this, run](const Vproc& ended, const OrErrno<local::Reply>& reply) {
+void Outcomes::look_at_outputs(const Vproc& process, const RunPtr& run) {
+  const auto stamped = [this, run](const Vproc& ended, const OrErrno<std::string>& digests) {
     const Pledge& pledge = run->pledge;
-    const auto now = local::Stamp::each_in(reply ? reply->digest : "", pledge.outputs.size());
+    const auto now = local::Stamp::each_in(digests, pledge.outputs.size());
     for (std::size_t i = 0; i < now.size(); ++i) {
-      if (now[i] == local::Stamp::unknown || is_local(pledge, pledge.outputs[i])) continue;
-      const bool is_missing = now[i] == local::Stamp::missing;
-      if (!is_missing && now[i] != pledge.outputs_before.at(i)) continue;
-      return fail(ended, run,
-                  fmt::format("a file of its -o was {}: check the name that the command writes to",
-                              is_missing ? "never made" : "left as it was"));
+      const bool is_local = files_.is_local(path_of(pledge, pledge.outputs[i]).lexically_normal().native());
+      run->evidence.outputs.push_back({pledge.outputs_before.at(i), now[i], is_local});
     }
+    if (const Verdict verdict = verdict_on(run->evidence); verdict.kind == Verdict::Kind::failed)
+      return carry_out(ended, run, verdict);
     if (Kernel::has_had_key_look(ended)) return check_sizes(ended, run);
     compare_inputs(ended, run);
   };
-  stamp(process, run, {.files = run->pledge.outputs, .is_of_each = true}, stamped);
+  stamp(process, run, {.files = run->pledge.outputs, .is_of_each = true, .log = run->pledge.log}, stamped);
 }
 
-// A look for a key and a filter's read are the same calls. A filter that stopped at the error made nothing.
 void Outcomes::check_sizes(const Vproc& process, const RunPtr& run) {
-  const auto has_empty = std::make_shared<bool>(false);
-  const auto one_less = after_all(run->pledge.outputs.size(), [this, run, has_empty] {
-    const Vproc* ended = kernel_.awaiting_receipt(run->pid);
-    if (ended == nullptr) return;
-    if (!*has_empty) return compare_inputs(*ended, run);
-    fail(*ended, run,
-         "it read its stdin, which it does not get, and a file of its -o is empty: redirect inside the need, "
-         "as in sh -c 'render <scene', or give the need </dev/null");
+  const auto one_less = after_all(run->pledge.outputs.size(), [this, run] {
+    if (const Vproc* ended = kernel_.awaiting_receipt(run->pid)) compare_inputs(*ended, run);
   });
-  const auto found = lifetime_.guard([has_empty, one_less](const OrErrno<FileStatus>& file) {
-    *has_empty |= !file || (S_ISREG(file->mode) && file->size == 0);
+  const auto found = lifetime_.guard([run, one_less](const OrErrno<FileStatus>& file) {
+    run->evidence.has_empty_output_after_key_look |= !file || (S_ISREG(file->mode) && file->size == 0);
     one_less();
   });
   for (const std::string& output : run->pledge.outputs)
     files_.stat(process.job(), path_of(run->pledge, output), /*follow_link=*/true, found);
 }
 
-void Outcomes::fail(const Vproc& process, const RunPtr& run, std::string_view reason) {
-  kernel_.add_notice(process.job().id,
-                     {.text = "a need has failed though its command gave 0, since " + std::string(reason),
-                      .forbids_success = false});
-  run->outcome.lacks_output = true;
-  if (run->pledge.checkpoint.place == local::Checkpoint::Place::loose)
-    hooks_.left_loose(process.job(), run->pledge.checkpoint);
-  conclude(process, run, /*has_failed=*/true);
-}
-
 // A link that is put back brings back its file's stamp, so a later attempt could not tell.
 void Outcomes::compare_inputs(const Vproc& process, const RunPtr& run) {
-  if (run->pledge.stem.empty() || run->was_cut_short) return conclude(process, run, /*has_failed=*/false);
-  if (run->pledge.inputs.empty()) return draw_up(process, run);
+  if (run->pledge.inputs.empty()) return flush(process, run);
   stamp(process, run, {.files = run->pledge.inputs, .with_links = true},
-        [this, run](const Vproc& ended, const OrErrno<local::Reply>& reply) {
-          if (reply && reply->digest == run->pledge.inputs_stamps) return draw_up(ended, run);
-          conclude(ended, run, /*has_failed=*/false);
+        [this, run](const Vproc& ended, const OrErrno<std::string>& digest) {
+          run->evidence.are_inputs_same = digest == run->pledge.inputs_stamps;
+          flush(ended, run);
         });
 }
 
 // The stamps are taken now, though other processes of the need may last: once the command's exit has been
 // reported, what is written to the outputs may be anybody's.
-void Outcomes::draw_up(const Vproc& process, const RunPtr& run) {
-  const auto give_up = [this, run](const Vproc& ended, std::string_view reason) {
-    kernel_.add_notice(ended.job().id, no_receipt(reason));
-    conclude(ended, run, /*has_failed=*/false);
-  };
-  const Pledge& pledge = run->pledge;
-  if (std::ranges::any_of(pledge.outputs,
-                          [&](const std::string& output) { return is_local(pledge, output); }))
-    return give_up(process, "a file of its -o is one machine's own");
+void Outcomes::flush(const Vproc& process, const RunPtr& run) {
+  local::Stamp request{.purpose = local::Stamp::Purpose::outputs};
+  for (std::size_t i = 0; i < run->pledge.outputs.size(); ++i) {
+    const Evidence::Output& output = run->evidence.outputs[i];
+    if (const int error = local::Stamp::error_in(output.now); error != 0 && !output.is_local) {
+      run->evidence.flush_error = error;
+    } else if (!output.is_local) {
+      request.files.push_back(run->pledge.outputs[i]);
+    }
+  }
+  stamp(process, run, request, [this, run](const Vproc& ended, const OrErrno<std::string>& digest) {
+    if (!digest) run->evidence.flush_error = digest.error();
+    run->synced_stamps = digest.value_or("");
+    carry_out(ended, run, verdict_on(run->evidence));
+  });
+}
 
-  const auto synced = [=, this](const Vproc& ended, const OrErrno<local::Reply>& reply) {
-    if (!reply)
-      return give_up(ended,
-                     "a file of its -o cannot be synced: " + local::explain_stamp_error(reply.error()));
-    run->outcome.receipts = {encode(DueReceipt{run->pledge.stem + reply->digest, run->pledge.side_files})};
-    if (!run->pledge.writes_clients_file) return conclude(ended, run, /*has_failed=*/false);
-    // Invariant: the record forbids the client to cut its file back before any receipt lets a writer be
-    // skipped.
-    const auto kept = [this, run] {
-      if (const Vproc* still = kernel_.awaiting_receipt(run->pid))
-        conclude(*still, run, /*has_failed=*/false);
-    };
-    hooks_.keep_output(ended.job().id, lifetime_.guard(kept));
-  };
-  stamp(process, run, {.files = pledge.outputs, .purpose = local::Stamp::Purpose::outputs}, synced);
+void Outcomes::carry_out(const Vproc& process, const RunPtr& run, const Verdict& verdict) {
+  const Job& job = process.job();
+  const Pledge& pledge = run->pledge;
+  if (verdict.kind == Verdict::Kind::failed) {
+    kernel_.add_notice(job.id,
+                       {.text = "a need has failed though its command gave 0, since " + verdict.reason,
+                        .forbids_success = false});
+    leave_loose(job, pledge);
+    return conclude(process, run, {.has_failed = true}, /*has_failed=*/true);
+  }
+  Outcome outcome;
+  if (verdict.kind == Verdict::Kind::done)
+    outcome.receipts = {
+        encode(DueReceipt{pledge.stem + run->synced_stamps, pledge.side_files, pledge.folder, pledge.marks})};
+  const std::function<void()> go_on = lifetime_.guard([this, run, outcome] {
+    if (const Vproc* still = kernel_.awaiting_receipt(run->pid))
+      conclude(*still, run, outcome, /*has_failed=*/false);
+  });
+  if (verdict.kind == Verdict::Kind::done_without_receipt) {
+    if (!verdict.reason.empty()) kernel_.add_notice(job.id, no_receipt(verdict.reason));
+    return mark_done(job, pledge.folder, pledge.marks, go_on);
+  }
+  // Invariant: the record forbids the client to cut its file back before any receipt lets a writer be
+  // skipped.
+  if (pledge.writes_clients_file) return hooks_.keep_output(job.id, go_on);
+  go_on();
 }
 
 // A sick machine must not cost a checkpoint, and a bad checkpoint must not cost every retry. So one outlasts
 // a single failure. A run that was cut short may have saved its work just now, whatever status it gave.
-void Outcomes::conclude(const Vproc& process, const RunPtr& run, bool has_failed) {
-  if (run->was_cut_short) return run->done(run->outcome);
+void Outcomes::conclude(const Vproc& process, const RunPtr& run, Outcome outcome, bool has_failed) {
+  if (run->evidence.was_cut_short) return run->done(std::move(outcome));
   using enum local::Checkpoint::Step;
   local::Checkpoint request = run->pledge.checkpoint;
   request.step = has_failed && !run->pledge.follows_failure ? note_failure : remove;
-  files_.tend(process.job(), request, lifetime_.guard([run](const auto&) { run->done(run->outcome); }));
+  files_.tend(process.job(), request,
+              lifetime_.guard([run, outcome = std::move(outcome)](const auto&) { run->done(outcome); }));
 }
 
-void Outcomes::issue(const Job& job, const std::string& due, const std::function<void()>& done) {
+void Outcomes::mark_done(const Job& job, const WorkingFolder& folder, local::MarkRun marks,
+                         const std::function<void()>& done) {
+  if (marks.files.empty()) return done();
+  marks.step = local::MarkRun::Step::finish;
+  files_.within(folder, [&] { files_.tend(job, marks, lifetime_.guard([done](const auto&) { done(); })); });
+}
+
+// The run is marked as done last, so that no failure leaves a whole picture with neither a receipt nor a
+// mark.
+void Outcomes::issue(const Job& job, const std::string& due, const std::function<void()>& issued) {
   const DueReceipt receipt = decode<DueReceipt>(due).value_or(DueReceipt{});
+  const std::function<void()> done = [=, this] { mark_done(job, receipt.folder, receipt.marks, issued); };
   const auto are_unused = std::make_shared<bool>(true);
   const auto one_less = after_all(receipt.side_files.size() + 1, [=, this, path = receipt.path] {
     if (*are_unused) return write_receipt(job, path, done);

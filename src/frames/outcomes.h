@@ -1,9 +1,10 @@
-// Judges each command of a `need -o` that ends on this node, before its exit is reported. One that has not
-// made its outputs has failed. One that has gets its receipt (frames/pledge.h), and loses its checkpoint.
+// Gathers the evidence on each command of a `need -o` that ends on this node, and carries out its verdict
+// (frames/verdict.h), before its exit is reported.
 #pragma once
 
 #include "base/lifetime.h"
 #include "frames/pledge.h"
+#include "frames/verdict.h"
 #include "vproc/kernel.h"
 
 namespace vproc::frames {
@@ -29,28 +30,32 @@ class Outcomes {
   struct Run {
     Pid pid;
     Pledge pledge;
-    bool was_cut_short = false;
+    Evidence evidence;
     std::function<void(KernelHooks::Outcome)> done;
-    KernelHooks::Outcome outcome;
+    std::string synced_stamps;
   };
   using RunPtr = std::shared_ptr<Run>;
-  using Replied = std::function<void(const Vproc& ended, const OrErrno<local::Reply>&)>;
+  using Replied = std::function<void(const Vproc& ended, const OrErrno<std::string>& digest)>;
 
   void judge(const Vproc& process, Status status, const RunPtr& run);
   void stamp(const Vproc& process, const RunPtr& run, local::Stamp request, const Replied& then);
-  void check_outputs(const Vproc& process, const RunPtr& run);
+  void look_at_outputs(const Vproc& process, const RunPtr& run);
   void check_sizes(const Vproc& process, const RunPtr& run);
-  void fail(const Vproc& process, const RunPtr& run, std::string_view reason);
   void compare_inputs(const Vproc& process, const RunPtr& run);
-  void draw_up(const Vproc& process, const RunPtr& run);
-  void conclude(const Vproc& process, const RunPtr& run, bool has_failed);
-  void issue(const Job& job, const std::string& due, const std::function<void()>& done);
+  void flush(const Vproc& process, const RunPtr& run);
+  void carry_out(const Vproc& process, const RunPtr& run, const Verdict& verdict);
+  void conclude(const Vproc& process, const RunPtr& run, KernelHooks::Outcome outcome, bool has_failed);
+  void leave_loose(const Job& job, const Pledge& pledge);
+  void mark_done(const Job& job, const WorkingFolder& folder, local::MarkRun marks,
+                 const std::function<void()>& done);
+  void issue(const Job& job, const std::string& due, const std::function<void()>& issued);
   void write_receipt(const Job& job, const std::string& path, const std::function<void()>& done);
-  bool is_local(const Pledge& pledge, const std::string& output) const;
 
   Kernel& kernel_;
   FileSystem& files_;
   Hooks hooks_;
+  std::vector<std::function<void()>> postponed_;  // Until a shortage on this machine may be over.
+  Timer shortage_timer_;
   Lifetime lifetime_;
 };
 

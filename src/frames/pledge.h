@@ -36,6 +36,8 @@ struct Pledge {
   std::vector<std::string> outputs_before;  // As local::Stamp::is_of_each gives them.
   local::Checkpoint checkpoint;
   bool follows_failure = false;
+  std::string log;
+  local::MarkRun marks;  // It names no file if the run has left none.
 
   std::string stem;  // The receipt's path, without the last digest. Empty if it is to have none.
   std::vector<std::string> inputs;

@@ -166,7 +166,11 @@ void JobRecord::merge(const JobRecord& other) {
   may_have_had_orphans |= other.may_have_had_orphans;
   if (may_have_had_orphans && has_notice(witnesses_lost) && status == Status::exited(0))
     notices.add({std::string(orphans_in_doubt)});
-  if (allows_loss) notices.remove(need_lost);
+  // A job may run its first need after a loss, and the two may be heard of in either order.
+  counts_losses |= other.counts_losses || progress.or_blank().stage != Progress::Stage::unopened;
+  has_lost_work |= other.has_lost_work || has_notice(work_lost);
+  notices.remove(work_lost);
+  if (has_lost_work && counts_losses && !allows_loss) notices.add({std::string(work_lost)});
   if (allows_loss) notices.remove(orphans_in_doubt);
   if (!scratch) scratch = other.scratch;
   was_told_to_end |= other.was_told_to_end;

@@ -149,7 +149,7 @@ struct JobRecord {
   bool has_lasting_output = false;
   Box<std::set<std::uint32_t>> unlisted_groups;  // It began with them, though its user's account had none.
   std::vector<Redo> redos;                       // Those that the last to ask for a successor has named.
-  bool allows_loss = false;                      // A lost need neither fails it nor has it run again.
+  bool allows_loss = false;                      // Lost work neither fails it nor has it run again.
   bool may_have_had_orphans = false;             // It comes with the status: see LeaderExit::job_ended.
   bool may_overlap = false;  // Its next attempt may begin beside its running needs: see jobs/reruns.h.
   // The earlier attempts that had not ended when it began. It does not end before they do.
@@ -173,6 +173,8 @@ struct JobRecord {
       0;  // The view in which it was opened, or in which `vp resume` last asked for a successor.
   std::optional<std::uint32_t> resumers_stamp;  // The Job::ticket_stamp of that successor.
   std::optional<int> recalled_code;             // After a restore: the exit code that the history has for it.
+  bool counts_losses = false;       // It has --retry or --need, or has run a need.
+  bool has_lost_work = false;       // By vproc/process/lost_work.h, whether or not that counts.
 
   static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;

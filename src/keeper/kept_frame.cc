@@ -85,7 +85,7 @@ void KeptFrame::begin(Command command) {
     if (link_ == nullptr) return self_->exit(Status::evicted());
     take_over_signals(command);
     used_before_ = link_->report().reading;
-    if (has_fatal_signal(link_->report().signals)) self_->note_disturbance();
+    if (has_fatal_signal(link_->report().signals)) self_->note_signal(SIGTERM, SignalNews::from_machine);
   } else {
     take_over_signals(command);
     auto started = keepers_.start_keeper(*self_, std::move(command));

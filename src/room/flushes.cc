@@ -30,7 +30,7 @@ bool Flushes::awaits(Vproc& tenant, Status status, std::function<void()> then) {
                         : lease->is_attempt ? Sequel::needs_attempt
                                             : Sequel::none;
   if (is_given_up(tenant, sequel)) return false;
-  if (!lease->fate && !lease->terms.retry_on.include(status) && !is_survivor) return false;
+  if (!lease->fate && !lease->terms.may_repeat_after(status) && !is_survivor) return false;
   if (!hooks_.flush(tenant.job().id, lifetime_.guard([this, holder] { release(holder); }))) return false;
   waits_[holder] = {status, sequel, timers_.now(), std::move(then)};
   timer_.set_within(review_interval);

@@ -184,7 +184,7 @@ bool Leases::awaits_remains(Vproc& tenant, Status status, std::function<void()> 
   const Lease* lease = lease_of(tenant, holder);
   const Hold* hold = holds_.find(id);
   if (lease == nullptr || hold == nullptr) return false;
-  const bool may_be_retried = lease->terms.retry_on.include(status) && !Kernel::is_interrupted(tenant);
+  const bool may_be_retried = lease->terms.may_repeat_after(status) && !Kernel::is_interrupted(tenant);
   if (!lease->fate && !may_be_retried) return false;
   Exit exit{id, hold->peers(), std::move(then)};
   if (is_clear(holder, exit)) return false;

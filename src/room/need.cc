@@ -224,7 +224,7 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
     // With --hold, a wrangler can mend a frame while the rest go on. It is off because a job then waits for a
     // person. Use it for a detached shot that somebody watches (journal/held-frames.md).
     if (word == hold_option) {
-      options.holds = true;
+      options.terms.holds = true;
       continue;
     }
     // With --keep, a frame outlives its node's failure, and runs at Linux's own speed. It is off because such
@@ -259,7 +259,7 @@ Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
     return complain("a kept frame cannot be parked; give --evict SIGNAL:SECONDS");
   if (options.terms.keeping && options.has_local_tmp)
     return complain("--local-tmp goes with its attempt, so a frame that has it cannot be kept");
-  if ((options.terms.eviction || options.holds) && !options.retries) options.retries = 0;
+  if ((options.terms.eviction || options.terms.holds) && !options.retries) options.retries = 0;
   return options;
 }
 

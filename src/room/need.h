@@ -75,7 +75,6 @@ struct NeedOptions {
   Box<NeedLabels> labels;
   Box<EachOptions> each;
   bool has_local_tmp = false;
-  bool holds = false;      // By --hold.
   std::size_t length = 0;  // How many words were options.
 };
 

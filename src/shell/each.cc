@@ -122,7 +122,7 @@ bool Each::queue_next(Process& process) {
   // The needs that are queued must be able to fork, or none would ever end.
   const Result<Vproc*> forked = self_->fork(make_need(process, std::move(options), command, batch_.is_own,
                                                       is_new ? Batch::Requeued{} : batch_.requeued.at(place)),
-                                            {.has_need_to_run = true, .leaves_places = !unfinished_.empty()});
+                                            {.leaves_places = !unfinished_.empty()});
   if (!forked) {
     // A signal comes first, or the node has just joined, or the job has all the processes that it may.
     services_.room.wake_soon(*self_);

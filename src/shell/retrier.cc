@@ -86,7 +86,7 @@ bool Retrier::finish() {
   const Status death = Kernel::death_of(*self_);
   if (wish_.terms.keeping && death != Status::killed(SIGKILL) && death != Status::node_failure())
     services_.room.vigils().forsake(self_->pid(), "");
-  if (is_lost && !std::exchange(has_told_of_loss_, true)) self_->add_notice({std::string(need_lost)});
+  if (is_lost && !std::exchange(has_told_of_loss_, true)) self_->add_notice({std::string(work_lost)});
   return Waiter::finish();
 }
 
@@ -195,7 +195,7 @@ bool Retrier::answer_if_may_go_on() {
   if (may_go_on) {
     const auto stamps = checks_.look_at_outputs(as_subject(), local::Stamp::Purpose::comparison);
     if (!stamps) return false;
-    may_go_on = *stamps == parked.outputs && std::ranges::count(*stamps, local::Stamp::unknown) == 0;
+    may_go_on = *stamps == parked.outputs && std::ranges::none_of(*stamps, local::Stamp::error_in);
   }
   are_parked_inputs_same_ = false;
   services_.room.evictions().answer(self_->pid(), may_go_on);
@@ -389,8 +389,6 @@ void Retrier::start_attempt() {
             .origin = wish_.origin,
             .redone = wish_.redone,
             .failed_on = wish_.failed_on};
-  // It looks when it has room.
-  if (wish.deed && wish.number == 1 && !wish.terms.keeping.or_blank().left) wish.deed->outputs_before.reset();
   hand_over_frame(wish);
   const Result<Vproc*> forked = self_->fork(make_waiter(services_, {std::move(child), std::move(wish)}), {});
   if (!forked && forked.error() == Error::interrupted && !wish_.is_signalling) self_->wake();

@@ -220,14 +220,14 @@ std::unique_ptr<Pproc> make_need(Process& process, room::NeedOptions options, st
             .queued = process.services.room.wall_time(),
             .dependence = dependence_of(state, command.front(), is_own)};
   wish.awaits_survivor = !process.self.job().overlapped.empty();
-  if (options.retries) wish.attempts.emplace(*options.retries, wish.terms.retry_on, options.holds);
+  if (options.retries) wish.attempts.emplace(*options.retries, wish.terms.retry_on, wish.terms.holds);
   if (!process.self.job().redos.empty()) note_redos(process.self, state, wish);
   if (!wish.files.outputs.empty()) {
     withhold_input(process, state);
     const CommandDigest digest = digest_of_command(process, state, is_own);
     wish.deed = frames::Deed{.digest = frames::as_redone(digest.present, wish.redone.or_blank()),
                              .earlier_digest = frames::as_redone(digest.earlier, wish.redone.or_blank()),
-                             .has_log = has_log};
+                             .log = wish.labels.or_blank().log};
   }
   if (earlier.runs != 0) {
     wish.origin = earlier.origin;
@@ -405,6 +405,7 @@ bool Waiter::may_begin_here() {
 }
 
 frames::DeedChecks::Subject Waiter::as_subject() {
+  const Job& job = self_->job();
   const Text* make_flags = state_.variables.value(make_flags_name);
   return {services_.streams,
           services_.room,
@@ -412,7 +413,11 @@ frames::DeedChecks::Subject Waiter::as_subject() {
           state_.descriptors,
           state_.settings->folder,
           wish_.files,
-          make_flags != nullptr ? make_flags->view() : ""};
+          make_flags != nullptr ? make_flags->view() : "",
+          {job.id, job.attempt, wish_.origin.number, wish_.number,
+           Kernel::is_undertaken(*self_) && !wish_.record},
+          !job.receipts.empty() || wish_.is_attempt || wish_.terms.is_replaceable,
+          wish_.terms.keeping.or_blank().left.has_value()};
 }
 
 std::vector<frames::Inherited> Waiter::inherited() {
@@ -539,8 +544,7 @@ void Waiter::run() {
   for (const auto& [name, value] : room::variables_for(answer.devices)) export_variable(name, value);
   offer_checkpoint();
   if (wish_.is_attempt) watch_inputs();
-  if (wish_.deed)
-    frames::DeedChecks::pledge(as_subject(), *wish_.deed, wish_.labels.or_blank().log, was_put_back);
+  if (wish_.deed) frames::DeedChecks::pledge(as_subject(), *wish_.deed, was_put_back);
   if (const std::string& log = wish_.labels.or_blank().log; !log.empty()) put_first(state_, log);
   self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/errnos.h"
+#include "base/numbers.h"
 #include "base/wire.h"
 #include "vproc/ties.h"
 
@@ -64,12 +65,18 @@ struct Stamp {
   // A link that is turned and put back brings back the digest. With this, one of the links follows it.
   bool with_links = false;
   bool is_of_each = false;  // It gives a digest for each of `files`, or one of these, and passes over FIFOs.
+  std::string log;  // If it is inside one of `files` it is passed over, and so are all folders' own times.
 
   static constexpr char before_links = '+';
-  static constexpr std::string_view missing = "missing", unknown = "unknown";
-  static std::vector<std::string> each_in(std::string_view digest, std::size_t files) {
-    auto each = decode<std::vector<std::string>>(digest).value_or(std::vector<std::string>());
-    each.resize(files, std::string(unknown));
+  static constexpr std::string_view missing = "missing";
+  // In place of the digest of a file that could not be looked at, and back. The latter gives 0 for any other.
+  static std::string unknown(int error) { return '?' + std::to_string(error); }
+  static int error_in(std::string_view stamp) {
+    return stamp.starts_with('?') ? parse_number<int>(stamp.substr(1)).value_or(EIO) : 0;
+  }
+  static std::vector<std::string> each_in(const OrErrno<std::string>& digest, std::size_t files) {
+    auto each = decode<std::vector<std::string>>(digest.value_or("")).value_or(std::vector<std::string>());
+    each.resize(files, unknown(digest ? EIO : digest.error()));
     return each;
   }
 };
@@ -110,6 +117,23 @@ struct Checkpoint {
   Step step = Step::open;
 };
 
+// Notes that a run of a `need -o` begins, or is done: see files/run_marks.h.
+struct MarkRun {
+  struct Run {
+    JobId job;
+    std::uint32_t jobs_attempt = 0;
+    std::uint32_t need = 0;    // The PID by which the history knows it.
+    std::uint32_t number = 0;  // Among that need's runs.
+    bool is_inner = false;     // It is inside another `need -o`.
+  };
+
+  std::string path;  // Of the folder from which `files` start.
+  std::vector<std::string> files;
+  std::string marks;  // Their folder, which is made if need be.
+  Run run;
+  enum class Step : std::uint8_t { begin, go_on_from_checkpoint, finish } step = Step::begin;
+};
+
 // A file of the user's. It need not exist.
 struct Unlink {
   std::string path;
@@ -134,7 +158,7 @@ struct ReadLog {
 };
 
 using Request = std::variant<Look, Follow, TestLock, MakeFolder, Remove, Stamp, MakeReceipt, Claim,
-                             Checkpoint, Unlink, ProvideFolder, AppendToLog, ReadLog>;
+                             Checkpoint, Unlink, ProvideFolder, AppendToLog, ReadLog, MarkRun>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.

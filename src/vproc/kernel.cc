@@ -282,6 +282,12 @@ const Vproc* Kernel::awaiting_receipt(Pid runner) const {
                                                                                               : nullptr;
 }
 
+bool Kernel::is_undertaken(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).undertaking() != nullptr;
+}
+
+Timers& Kernel::timers() const { return core_->timers; }
+
 void Kernel::make_die_with_parent(Vproc& resident) {
   static_cast<Resident&>(resident).ensure_extras().dies_with_parent = true;
 }
@@ -348,7 +354,7 @@ bool Kernel::waits_for_need(const Vproc& resident) {
   return process.children && process.children->leads_to_need() && !process.is_tenant();
 }
 
-bool Kernel::has_orphaned_need(JobId job) const {
+bool Kernel::has_orphaned_work(JobId job) const {
   const Presence* presence = core_->presences.find(Scope::of(job));
   const Resident* leader = core_->residents.find(leader_of(job));
   const bool is_leader_ending = leader != nullptr && leader->state.has_died();
@@ -360,8 +366,8 @@ bool Kernel::has_orphaned_need(JobId job) const {
              const Pid holder = tenancy->leases.empty() ? process->pid() : tenancy->leases.front().holder;
              return holder == process->pid() || (find(holder) == nullptr && !tenancy->is_abandoned);
            }
-           return process->pv.has_need_to_run || process->is_parked() || waits_for_need(*process) ||
-                  process->pproc->attempt() != 0 || process->pproc->queued_need();
+           // A stray is a need's helper, unless it has become a need itself.
+           return !process->is_tenant() || process->pproc->attempt() != 0 || process->pproc->queued_need();
          });
 }
 

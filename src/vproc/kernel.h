@@ -13,6 +13,7 @@
 #include "vproc/backlogs.h"
 #include "vproc/notice.h"
 #include "vproc/tenancy.h"
+#include "vproc/undertaking.h"
 #include "vproc/vproc.h"
 
 namespace vproc {
@@ -86,12 +87,12 @@ struct KernelHooks {
   std::function<void(Pid child, Pid subreaper)> adopted;
   // An orphan was last heard of on a node that has died. It may also have ended, or left, just before.
   std::function<void(JobId job, NodeId node)> perhaps_lost = [](JobId, NodeId) {};
-  // A need has been lost for good: process/lost_needs.h. The node may be no_node.
+  // A need has been lost for good: process/lost_work.h. The node may be no_node.
   // Writes a running need's Tenancy::skip_mark.
   std::function<void(const Job& job, const std::string& mark, const std::string& names,
                      std::function<void()> done)>
       record_skip;
-  std::function<void(JobId job, NodeId node)> need_lost = [](JobId, NodeId) {};
+  std::function<void(JobId job)> work_lost = [](JobId) {};  // See process/lost_work.h.
   // A job now has, or no longer has, processes here whose parent is init. Its leader does not count.
   std::function<void(JobId, bool has_orphans)> orphans_changed;
   // The processes have had their slices for this turn. Nothing about them changes until the next.
@@ -132,10 +133,15 @@ struct KernelHooks {
   // An undertaking's runner has ended, and its exit waits for `done`.
   using Receipts = std::vector<std::string>;
   struct Outcome {
-    Receipts receipts;          // They are due if the undertaking proves to be finished.
-    bool lacks_output = false;  // Its status of 0 becomes 1.
+    Receipts receipts;        // They are due if the undertaking proves to be finished.
+    bool has_failed = false;  // Its status of 0 becomes 1.
   };
-  std::function<void(const Vproc& runner, Status, bool was_cut_short, std::vector<std::string> pledges,
+  struct RunEnd {
+    Status status;
+    bool was_cut_short = false;  // It may have saved its work just now.
+    Doubt doubt = Doubt::none;
+  };
+  std::function<void(const Vproc& runner, RunEnd, std::vector<std::string> pledges,
                      std::function<void(Outcome)> done)>
       record_end;
   // It has proved so, by the end of that process.
@@ -301,9 +307,11 @@ class Kernel {
       const Vproc& resident) const;  // Itself, if its parent is not on this node.
   static bool has_living_children(const Vproc& resident);
   // The process waits for room, or for a need. Each ancestor here then does, until it collects that child.
+  Timers& timers() const;
+  static bool is_undertaken(const Vproc& resident);  // It is part of the command of a `need -o`.
   void note_need(const Vproc& resident);
   static bool waits_for_need(const Vproc& resident);
-  bool has_orphaned_need(JobId job) const;  // One on this node, of whose loss with it no parent would hear.
+  bool has_orphaned_work(JobId job) const;  // On this node. Its loss would count, and no parent would hear.
   std::size_t resident_count() const;
   std::size_t residents_of(Uid user) const;
   bool has_processes(JobId job) const;          // On this node.

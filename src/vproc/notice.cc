@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t max_named_nodes = 8;
 
 bool is_of_lost_work(const Notice& notice) {
-  return notice.text == need_lost || notice.text == need_lost_in_earlier_releases ||
+  return notice.text == work_lost || std::ranges::count(work_lost_in_earlier_releases, notice.text) != 0 ||
          notice.text == ended_by_reclaim || notice.text == ended_by_stop;
 }
 

@@ -1,6 +1,7 @@
 // What a job's user must be told when the job ends, since its status may not show it.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -35,10 +36,12 @@ inline constexpr std::string_view machine_passed_over = "a machine was passed ov
 
 // A job with one of these has *lost work*, and is run again when it ends if it has a retry left. They are
 // stored.
-inline constexpr std::string_view need_lost =
-    "a need was lost: give it --retry, or use 'vp run --allow-loss' if the script deals with that";
-inline constexpr std::string_view need_lost_in_earlier_releases =
-    "a need was lost, and no parent was left to hear of it";
+inline constexpr std::string_view work_lost =
+    "a need was lost, or another process: give a need --retry, or use 'vp run --allow-loss' if the script "
+    "deals with that";
+inline constexpr std::array<std::string_view, 2> work_lost_in_earlier_releases{
+    "a need was lost: give it --retry, or use 'vp run --allow-loss' if the script deals with that",
+    "a need was lost, and no parent was left to hear of it"};
 inline constexpr std::string_view ended_by_reclaim =
     "some of the job's work was ended, as its machine was reclaimed";
 inline constexpr std::string_view ended_by_stop =

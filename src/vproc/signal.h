@@ -87,6 +87,9 @@ struct SignalForm {
   bool is_for_first_thread = false;
 };
 
+// What only a process's host knows of a signal: see undertaking.h.
+enum class SignalNews : std::uint8_t { handled, from_machine, ignored };
+
 struct SignalInfo {
   std::uint8_t signal = 0;
   std::uint32_t sender = 0;            // A PID's number: the child's for SIGCHLD, and 0 from outside any job.
@@ -99,11 +102,12 @@ struct SignalInfo {
   Pid anchor;
   enum class Audience : std::uint8_t { process, group, wider } audience = Audience::process;
   std::optional<SenderRights> rights;
-  bool spares_sender = false;                      // As kill(-1) does.
-  bool spares_running_needs = false;               // Their attempts also outlive `need --retry` from then on.
-  bool is_suspension = false;                      // The SIGSTOP with which Ctrl-Z stops a whole job.
-  bool is_interrupt = false;                       // It was sent by Ctrl-C.
-  bool is_from_operator = false;                   // It may go to any job, which then has a notice of it.
+  bool spares_sender = false;         // As kill(-1) does.
+  bool spares_running_needs = false;  // Their attempts also outlive `need --retry` from then on.
+  bool is_suspension = false;         // The SIGSTOP with which Ctrl-Z stops a whole job.
+  bool is_interrupt = false;          // It was sent by Ctrl-C.
+  bool is_from_operator = false;      // It may go to any job, which then has a notice of it.
+  enum class Origin : std::uint8_t { other, own_alarm, parents_death } origin = Origin::other;
   std::uint32_t user_ticks = 0, system_ticks = 0;  // Of a child that has ended, in hundredths of a second.
 };
 

@@ -83,6 +83,13 @@ struct Terms {
   std::optional<Eviction> eviction;
   Box<Keeping> keeping;
   bool is_replaceable = false;  // It has no attempts, but if it is requeued its `need --each` starts another.
+  bool holds = false;           // By --hold.
+
+  // Whether another attempt may follow one that ends so by itself, at once or when it is requeued.
+  bool may_repeat_after(Status status) const {
+    return retry_on.include(status) ||
+           (holds && status != Status::exited(0) && status != Status::killed(SIGPIPE));
+  }
 };
 
 // One need whose command has begun. Each of its processes has a copy.

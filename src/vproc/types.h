@@ -176,7 +176,6 @@ struct ForkOptions {
   NodeId node = no_node;  // With `place`: on this one, rather than where KernelHooks::place says.
   bool follows_sibling =
       false;  // With `place`: where the caller's previous child goes, if that is placed now too.
-  bool has_need_to_run = false;  // It is a subshell whose commands include one.
   // `limit_reached` already while the job has nearly all the processes that it may.
   bool leaves_places = false;
   std::uint32_t thread = 0;  // The caller's, if it is a real program.
@@ -238,7 +237,7 @@ struct Waited {
   bool may_have_changed_room = false;  // It is a need, whose command may have run on more than one node.
   bool shares_stop = false;      // It has stopped, by a signal that may have been sent to its parent too.
   NodeId node = no_node;         // Where it was then.
-  bool stands_for_need = false;  // It is one, or has run one, or was to.
+  bool stands_for_need = false;  // It is one, or has run one.
   Uid user{};                    // Its real one, if it has ended.
 };
 

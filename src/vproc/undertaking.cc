@@ -14,7 +14,32 @@ constexpr std::size_t most_own_fifos = 16;
 }  // namespace
 
 bool Undertaking::may_inherit(const Share& share) const {
-  return stage != Stage::closed && std::ranges::count(shares, share.runner, &Share::runner) != 0;
+  return stage != Stage::closed && has_share_of(share.runner);
+}
+
+void Undertaking::cast_doubt(Doubt doubt) {
+  for (Share& share : shares) {
+    if (share.doubt == Doubt::none) share.doubt = doubt;
+  }
+}
+
+// A stop, a continuation or a window's new size is only a pause.
+void Undertaking::note_signal(int signal, const Undertaking* sender) {
+  if (default_action(signal) != DefaultAction::terminate) return;
+  for (Share& share : shares) {
+    if (sender == nullptr || !sender->has_share_of(share.runner)) share.outside_signals |= bit_of(signal);
+  }
+}
+
+void Undertaking::forget_signal(int signal) {
+  for (Share& share : shares) share.outside_signals &= ~bit_of(signal);
+}
+
+void Undertaking::take_doubts(const Undertaking& other) {
+  for (const Share& theirs : other.shares) {
+    const auto own = std::ranges::find(shares, theirs.runner, &Share::runner);
+    if (own != shares.end() && own->doubt == Doubt::none) own->doubt = theirs.doubt;
+  }
 }
 
 void Undertaking::charge_to(MemoryAccount& account) {
@@ -42,6 +67,7 @@ Undertaking Undertaking::fork(Pid child) {
 }
 
 void Undertaking::inherit(Undertaking& ended) {
+  take_doubts(ended);
   std::erase_if(ended.shares, [&](const Share& left) {
     if (!may_inherit(left)) return false;
     Share& own = *std::ranges::find(shares, left.runner, &Share::runner);

@@ -2,6 +2,7 @@
 // ends, and issued only on proof that it is finished: see `is_finished`.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <set>
 #include <string>
@@ -13,6 +14,9 @@
 
 namespace vproc {
 
+// What has befallen a process of it, so that a status of 0 does not show its outputs to be whole.
+enum class Doubt : std::uint8_t { none, signal, memory, loss };
+
 // One process's part in it. As the process ends, that goes to another of the undertaking, its *heir*, so that
 // the last to end has them all.
 struct Undertaking {
@@ -22,6 +26,8 @@ struct Undertaking {
     // shares of all who were ever forked have come together.
     std::uint64_t tickets = 0;
     std::vector<std::string> receipts;  // From KernelHooks::record_end.
+    Doubt doubt = Doubt::none;          // The first that has arisen.
+    SignalMask outside_signals = 0;  // That this process has had. Its host may yet find that it ignored them.
   };
   // What the pledges cost the node that the process is on.
   struct Cost {
@@ -44,10 +50,16 @@ struct Undertaking {
   bool is_dismissed = false;         // It has been told to end, in a way that disturbs nothing.
   std::vector<std::string> pledges;  // The runner's: what KernelHooks::record_end is to be given.
   Cost cost;
-  enum class Stage : std::uint8_t { open, being_recorded, closed } stage = Stage::open;
+  enum class Stage : std::uint8_t { open, being_judged, being_recorded, closed } stage = Stage::open;
 
   Pid runner() const { return shares.empty() ? Pid() : shares.back().runner; }  // The innermost.
   bool may_inherit(const Share& share) const;
+  bool has_share_of(Pid need) const { return std::ranges::count(shares, need, &Share::runner) != 0; }
+  void cast_doubt(Doubt doubt);
+  // It counts for each need around the process that the `sender` is not in.
+  void note_signal(int signal, const Undertaking* sender);
+  void forget_signal(int signal);
+  void take_doubts(const Undertaking& other);  // Of the needs that both are in.
   void charge_to(MemoryAccount& account);
   void note_fifo(std::string_view path, bool is_made);
   Undertaking fork(Pid child);

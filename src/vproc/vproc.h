@@ -46,9 +46,7 @@ class Vproc {
   virtual void exec(std::unique_ptr<Pproc> replacement = nullptr) = 0;
   // Instead, for a host that resets the signals itself. After either, its parent's setpgid is `refused`.
   virtual void note_exec() = 0;
-  // It has had a signal that only its host knows to have mattered, such as one from its machine. See
-  // undertaking.h.
-  virtual void note_disturbance() = 0;
+  virtual void note_signal(int signal, SignalNews news) = 0;
   // The first cause of death wins. The pproc is not run again, only finished.
   virtual void exit(Status status) = 0;
   virtual void add_usage(const Usage& usage) = 0;     // Also while finishing.

@@ -14,7 +14,8 @@ Notice probably_killed_with(NodeId node) {
 
 bool only_tells_of_failed_node(const JobRecord& news) {
   const auto is_of_failure = [](const Notice& notice) {
-    return notice.text == killed_by_node_failure || notice.text == probably_killed_by_node_failure;
+    return notice.text == killed_by_node_failure || notice.text == probably_killed_by_node_failure ||
+           notice.text == work_lost;
   };
   JobRecord bare{.id = news.id};
   bare.notices = news.notices;
@@ -25,11 +26,7 @@ bool only_tells_of_failed_node(const JobRecord& news) {
 NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {
   Kernel& kernel = context.kernel;
   kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
-  kernel.hooks().need_lost = [&kernel](JobId job, NodeId node) {
-    Notice notice{std::string(need_lost)};
-    if (node != no_node) notice.nodes = {node};
-    kernel.add_notice(job, notice);
-  };
+  kernel.hooks().work_lost = [&kernel](JobId job) { kernel.add_notice(job, {std::string(work_lost)}); };
   kernel.hooks().perhaps_lost = [&kernel](JobId job, NodeId node) {
     kernel.add_notice(job, probably_killed_with(node));
   };

@@ -11,7 +11,7 @@ namespace {
 
 struct List {
   Incarnation node;
-  std::set<JobId> all, with_needs;
+  std::set<JobId> all, with_work;
 };
 
 }  // namespace
@@ -20,7 +20,7 @@ namespace stored {
 
 template <>
 constexpr auto fields<List> =
-    std::tuple{Field{1, &List::node}, Field{2, &List::all}, Field{3, &List::with_needs}};
+    std::tuple{Field{1, &List::node}, Field{2, &List::all}, Field{3, &List::with_work}};
 
 }  // namespace stored
 }  // namespace vproc
@@ -63,7 +63,7 @@ void OrphanArchive::read() {
     stored_.emplace();
     for (const auto& [key, value] : *entries) {
       if (auto list = stored::read<List>(stored::upgrade_orphans(value))) {
-        (*stored_)[list->node] = {std::move(list->all), std::move(list->with_needs)};
+        (*stored_)[list->node] = {std::move(list->all), std::move(list->with_work)};
       } else {
         context_.options.log(fmt::format("the store's {} is damaged", key));
       }
@@ -87,7 +87,7 @@ void OrphanArchive::write() {
     if (!has_room() || std::exchange((*stored_)[node], jobs) == jobs) continue;
     bytes +=
         transaction.writes
-            .emplace_back(Store::Entry{key_of(node), stored::write(List{node, jobs.all, jobs.with_needs})})
+            .emplace_back(Store::Entry{key_of(node), stored::write(List{node, jobs.all, jobs.with_work})})
             .value->size();
   }
   if (transaction.writes.empty()) return;

@@ -12,7 +12,7 @@ namespace vproc::ledger {
 // The jobs that have orphans on one node.
 struct OrphanedJobs {
   std::set<JobId> all;
-  std::set<JobId> with_needs;  // By Kernel::has_orphaned_need.
+  std::set<JobId> with_work;  // By Kernel::has_orphaned_work.
   bool operator==(const OrphanedJobs&) const = default;
 };
 

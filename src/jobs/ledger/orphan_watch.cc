@@ -8,7 +8,7 @@ namespace {
 
 // Most orphans of a Ctrl-C have ended by then, and so cost no message.
 constexpr Duration telling_delay = 10ms;
-constexpr Duration needs_period = 50ms;  // The least, between two searches for orphaned needs.
+constexpr Duration review_period = 50ms;  // The least, between two searches for orphaned work.
 
 }  // namespace
 
@@ -29,7 +29,7 @@ OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTab
       timer_(context.timers, [this] { tell(here_); }) {
   context.kernel.hooks().orphans_changed = std::bind_front(&OrphanWatch::note, this);
   context.kernel.hooks().await_orphans_known = std::bind_front(&OrphanWatch::await_known, this);
-  context.kernel.hooks().turn_ending = std::bind_front(&OrphanWatch::review_needs, this);
+  context.kernel.hooks().turn_ending = std::bind_front(&OrphanWatch::review_work, this);
   context.post.on<Orphans>([this](Incarnation from, Orphans&& news) {
     heard_.insert(from);
     if (term_ && term_->archive) term_->archive->note_change();
@@ -73,26 +73,26 @@ void OrphanWatch::expect_orphans(JobId job) {
   timer_.set_within(telling_delay);
 }
 
-std::set<JobId> OrphanWatch::find_needs(const std::set<JobId>& jobs) const {
+std::set<JobId> OrphanWatch::find_work(const std::set<JobId>& jobs) const {
   std::set<JobId> found = jobs;
-  std::erase_if(found, [this](JobId job) { return !context_.kernel.has_orphaned_need(job); });
+  std::erase_if(found, [this](JobId job) { return !context_.kernel.has_orphaned_work(job); });
   return found;
 }
 
-// An orphan can become a need, or cease to be one, only in a turn. So an idle node is not woken to look.
-void OrphanWatch::review_needs() {
+// Whether an orphan counts can change only in a turn. So an idle node is not woken to look.
+void OrphanWatch::review_work() {
   if (here_.empty()) return;
   const Instant now = context_.timers.now();
-  if (now < next_review_) return needs_timer_.set_within(next_review_ - now);
-  next_review_ = now + needs_period;
-  if (find_needs(here_) != with_needs_) tell(here_);
+  if (now < next_review_) return review_timer_.set_within(next_review_ - now);
+  next_review_ = now + review_period;
+  if (find_work(here_) != with_work_) tell(here_);
 }
 
 void OrphanWatch::tell(const std::set<JobId>& jobs) {
-  with_needs_ = find_needs(jobs);
-  tell_witnesses({jobs, with_needs_});
+  with_work_ = find_work(jobs);
+  tell_witnesses({jobs, with_work_});
   if (!jobs.empty()) told_.insert(context_.coordinators().begin(), context_.coordinators().end());
-  const Orphans news{++last_telling_, {jobs, with_needs_}};
+  const Orphans news{++last_telling_, {jobs, with_work_}};
   noted_.reset();
   for (const NodeId node : told_) {
     if (context_.roster.is_up(node)) context_.post.send(node, news, Urgency::prompt, Bearing::none());
@@ -107,7 +107,7 @@ void OrphanWatch::tell_witnesses(const OrphanedJobs& jobs) {
   const auto told = std::exchange(witnesses_, {});
   for (const auto& [witness, testimony] : told) news[witness.node] = {};
   for (const JobId job : jobs.all) news[job.origin()].jobs.all.insert(job);
-  for (const JobId job : jobs.with_needs) news[job.origin()].jobs.with_needs.insert(job);
+  for (const JobId job : jobs.with_work) news[job.origin()].jobs.with_work.insert(job);
   for (auto& [node, testimony] : news) {
     if (node == context_.roster.here() || !context_.roster.is_up(node)) continue;
     for (const NodeId coordinator : context_.coordinators())
@@ -128,7 +128,7 @@ void OrphanWatch::testify() {
     const OrphanedJobs jobs = std::exchange(testimony.jobs, {});
     for (const JobId job : jobs.all) {
       submitter_.submit_notice(job, probably_killed_with(node.node));
-      mourn_needs(node.node, jobs, job);
+      mourn_work(jobs, job);
     }
   }
 }
@@ -138,9 +138,8 @@ void OrphanWatch::release_waiters() {
   for (const auto& waiter : std::exchange(waiters_, {})) waiter();
 }
 
-void OrphanWatch::mourn_needs(NodeId node, const OrphanedJobs& jobs, JobId job) {
-  if (jobs.with_needs.contains(job))
-    submitter_.submit_notice(job, {.text = std::string(need_lost), .nodes = {node}});
+void OrphanWatch::mourn_work(const OrphanedJobs& jobs, JobId job) {
+  if (jobs.with_work.contains(job)) submitter_.submit_notice(job, {std::string(work_lost)});
 }
 
 void OrphanWatch::mourn() {
@@ -153,7 +152,7 @@ void OrphanWatch::mourn() {
       if (listed == nullptr || listed->record().ended) continue;
       RARE("orphans are killed by node failure");
       submitter_.submit_notice(job, killed_with(entry.first.node));
-      mourn_needs(entry.first.node, entry.second, job);
+      mourn_work(entry.second, job);
       if (!is_loading && context_.is_first()) on_lost(job, entry.first.node);
     }
   }
@@ -167,7 +166,7 @@ void OrphanWatch::mourn_inherited() {
     for (const JobId job : jobs.all) {
       const RecordTable::Entry* listed = record_table_.find(job);
       if (listed == nullptr || listed->record().ended) continue;
-      mourn_needs(node.node, jobs, job);
+      mourn_work(jobs, job);
       Notices notices = listed->record().notices;
       notices.add(killed_with(node.node));
       if (notices == listed->record().notices) continue;  // Another coordinator knew.

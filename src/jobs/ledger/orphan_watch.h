@@ -41,11 +41,11 @@ class OrphanWatch {
   };
 
   void note(JobId job, bool has_orphans);
-  std::set<JobId> find_needs(const std::set<JobId>& jobs) const;
-  void review_needs();
+  std::set<JobId> find_work(const std::set<JobId>& jobs) const;
+  void review_work();
   void tell(const std::set<JobId>& jobs);
   void tell_witnesses(const OrphanedJobs& jobs);
-  void mourn_needs(NodeId node, const OrphanedJobs& jobs, JobId job);
+  void mourn_work(const OrphanedJobs& jobs, JobId job);
   void testify();
   void mourn();
   void mourn_inherited();
@@ -62,9 +62,9 @@ class OrphanWatch {
   bool is_known_ = true;  // A majority has heard of all of `here_`.
   std::vector<std::function<void()>> waiters_;
   Timer timer_;
-  std::set<JobId> with_needs_;  // As last told.
+  std::set<JobId> with_work_;  // As last told.
   Instant next_review_{};
-  Timer needs_timer_{context_.timers, [] {}};  // It only causes a turn.
+  Timer review_timer_{context_.timers, [] {}};  // It only causes a turn.
   OrphanArchive::Lists elsewhere_;
   std::map<Incarnation, Testimony> witnesses_;  // What each was last told.
   std::map<Incarnation, Testimony> witnessed_;  // A dead node's stays until the coordinators have answered.

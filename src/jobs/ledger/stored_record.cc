@@ -129,6 +129,8 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{220, &JobRecord::asked_in},
     Field{221, &JobRecord::resumers_stamp},
     Field{222, &JobRecord::recalled_code},
+    Field{230, &JobRecord::counts_losses},
+    Field{231, &JobRecord::has_lost_work},
 };
 
 }  // namespace vproc::stored

@@ -525,8 +525,10 @@ struct SetParentDeathSignal {
   std::uint8_t signal = 0;
 };
 
-struct NoteDisturbance {
+struct NoteSignal {
   Key process = 0;
+  std::uint8_t signal = 0;
+  SignalNews news = SignalNews::handled;
 };
 struct NoteKeyLook {  // As Kernel::note_key_look.
   Key process = 0;

@@ -109,7 +109,7 @@ void route_messages(Services& services) {
             b::TerminalSignal, b::NoteLock, b::OffsetMoved, b::SeekKeeper, b::PollIo, b::DropIo, b::Facts,
             b::Metered, b::Stays, b::Weighed, b::Executed, b::Compare, b::CompareFile, b::ChangesFile,
             b::WantMarks, b::Mounted, b::ProbeLock, b::SetHandling, b::SetChildFlags, b::SetParentDeathSignal,
-            b::NoteDisturbance, b::NoteKeyLook, b::NoteFifo, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
+            b::NoteSignal, b::NoteKeyLook, b::NoteFifo, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
             b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::VisitHome, b::FetchFile, b::WhichEnded,
             b::Probe, b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Halted, b::Finished, b::MoveReply,
             b::WantAllowance, b::WroteBehind, b::WroteAstray, b::Borrow, b::ReadBorrowed, b::PipeUsers,

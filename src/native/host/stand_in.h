@@ -88,7 +88,7 @@ class StandIn final : public Pproc {
   void act(const bridge::SetHandling& change);
   void act(const bridge::SetChildFlags& flags);
   void act(const bridge::SetParentDeathSignal& change);
-  void act(const bridge::NoteDisturbance& /*news*/) { self_->note_disturbance(); }
+  void act(const bridge::NoteSignal& news) { self_->note_signal(news.signal, news.news); }
   void act(const bridge::NoteKeyLook& /*news*/) { services_->node.kernel().note_key_look(*self_); }
   void act(const bridge::NoteFifo& news) { Kernel::note_fifo(*self_, news.path, news.is_made); }
   void act(const bridge::SetUser& change) { self_->set_user(change.user); }

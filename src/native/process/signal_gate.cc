@@ -397,7 +397,8 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
            thread->tracee.is_really_stopped();
   };
   const bool cancels_a_stop = info.signal == SIGCONT && std::ranges::any_of(process_.threads(), awaits_stop);
-  if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
+  // The kernel would wake a tracee even for this.
+  if (ignored && !blocked && !cancels_a_stop) return note_ignored(info.signal);
   if ((status.caught & bit) != 0) catch_up_for(info);
   const siginfo_t packed = pack_signal(info, code_of(info));
   queue_in_kernel(packed);
@@ -508,13 +509,16 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     if (signal == SIGINT) process_.accounts.has_unseen_interrupt = false;
     const bool is_own = signal == SIGCHLD || std::cmp_equal(info.si_pid, process_.self().pid().number);
     if (is_from_core && !is_own && default_action(signal) != DefaultAction::terminate)
-      process_.self().note_disturbance();
+      process_.self().note_signal(signal, SignalNews::handled);
     // Only one thread's handlers are counted, and the one that has taken our signal comes first.
     if (state_.turn != 0 && state_.thread != thread.id && !was_sent) return Fate::handled;
     enter_handler(thread, status.blocked, was_sent);
     return Fate::handled;
   }
-  if (is_ignored(signal, status)) return Fate::dropped;
+  if (is_ignored(signal, status)) {
+    note_ignored(signal);
+    return Fate::dropped;
+  }
   // A thread that is no longer stopped is ending already, and /proc may have forgotten its handlers.
   if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
   if ((stop_signals & bit_of(signal)) != 0 && is_from_outside && !process_.traits.is_in_pid_namespace) {
@@ -620,8 +624,15 @@ void SignalGate::discard(int signal) {
 void SignalGate::discard_ignored(const procfs::ThreadStatus& status) {
   const SignalMask ignored = process_.self().pending() & status.ignored & ~status.blocked & ~bit_of(SIGCONT);
   for (int signal = 1; signal <= max_signal; ++signal) {
-    if ((ignored & bit_of(signal)) != 0) discard(signal);
+    if ((ignored & bit_of(signal)) == 0) continue;
+    discard(signal);
+    note_ignored(signal);
   }
+}
+
+void SignalGate::note_ignored(int signal) const {
+  if (signal != SIGPIPE && default_action(signal) == DefaultAction::terminate)
+    process_.self().note_signal(signal, SignalNews::ignored);
 }
 
 void SignalGate::unpack(siginfo_t& info) const {
@@ -636,7 +647,8 @@ void SignalGate::unpack(siginfo_t& info) const {
   } else if (info.si_code == SI_TIMER) {
     calls::count_expiries(process_, info);
   } else if ((info.si_code == SI_USER || info.si_code == SI_TKILL) && !process_.traits.is_in_pid_namespace) {
-    if (info.si_pid != process_.real_pid() && info.si_signo != SIGCONT) process_.self().note_disturbance();
+    if (info.si_pid != process_.real_pid() && info.si_signo != SIGCONT)
+      process_.self().note_signal(info.si_signo, SignalNews::from_machine);
     // A real PID means nothing to the program.
     info.si_pid = info.si_pid == process_.real_pid() ? static_cast<pid_t>(process_.self().pid().number) : 0;
   }

@@ -115,6 +115,7 @@ class SignalGate {
   void enter_handler(const Thread& thread, SignalMask blocked, bool was_sent);
   void forget_handlers();
   void discard_ignored(const procfs::ThreadStatus& status);
+  void note_ignored(int signal) const;
   std::optional<SignalInfo> take_next(const procfs::ThreadStatus& status);
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
   void catch_up_for(const SignalInfo& info) const;

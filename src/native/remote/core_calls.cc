@@ -74,7 +74,9 @@ void RemoteVproc::note_exec() {
   sender.reset();
 }
 
-void RemoteVproc::note_disturbance() { tell(bridge::NoteDisturbance{key_}); }
+void RemoteVproc::note_signal(int signal, SignalNews news) {
+  tell(bridge::NoteSignal{key_, static_cast<std::uint8_t>(signal), news});
+}
 
 void RemoteVproc::note_key_look() { tell(bridge::NoteKeyLook{key_}); }
 

@@ -62,7 +62,7 @@ class RemoteVproc final : public Vproc {
   Result<Vproc*> fork_sharing(std::unique_ptr<Pproc> child, const ForkOptions& options, bool signals_deferred,
                               std::vector<SignalInfo> shared);  // See bridge::Fork.
   void note_exec() override;
-  void note_disturbance() override;
+  void note_signal(int signal, SignalNews news) override;
   void note_key_look();                                   // As Kernel::note_key_look.
   void note_fifo(const std::string& path, bool is_made);  // As Kernel::note_fifo.
   void exit(Status status) override;

@@ -176,7 +176,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
         may_leave && first == First::append && process.services.options.locality != nullptr;
     const bool place = may_leave && !child.awaits_placement;
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
-                                grouped, {.place = place, .has_need_to_run = repertoire.has_need});
+                                grouped, {.place = place});
     if (!background || grouped) continue;
     for (const int signal : {SIGINT, SIGQUIT}) {
       if (member.disposition(signal) != Disposition::ignored)

@@ -100,7 +100,6 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                   .no_zombies = from.no_zombies,
                   .share = from.share,
                   .uses_job_control = from.uses_job_control,
-                  .has_need_to_run = options.has_need_to_run,
                   .birth_order = last_birth_,
                   .born = std::max(from.born, hooks_.wall_clock())};
   if (parent != nullptr) {
@@ -110,8 +109,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                                   .where = {roster_.self()},
                                   .exit_signal = options.exit_signal,
                                   .thread = options.thread,
-                                  .born = pv.born,
-                                  .has_need_to_run = options.has_need_to_run});
+                                  .born = pv.born});
   } else {
     caller.pv.left_orphans = true;
   }

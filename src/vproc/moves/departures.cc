@@ -1,6 +1,7 @@
 #include "vproc/moves/departures.h"
 
 #include "base/invariant.h"
+#include "vproc/process/lost_work.h"
 #include "vproc/process/orphan_count.h"
 
 namespace vproc {
@@ -111,7 +112,9 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
 // An orphan has no parent to report its loss, and the destination may not have told anybody that it had it.
 void Departures::report_lost_orphans(const Departure& departure) const {
   for (const auto& copy : departure.copies) {
-    if (copy->is_orphan()) hooks_.perhaps_lost(copy->pv.job, departure.to.node);
+    if (!copy->is_orphan()) continue;
+    hooks_.perhaps_lost(copy->pv.job, departure.to.node);
+    if (is_loss_final(*copy)) hooks_.work_lost(copy->pv.job);
   }
 }
 

@@ -32,13 +32,12 @@ struct Child {
   Duration born{};
   bool has_deposits = false;  // As a zombie: some subreaper may still have one.
   bool may_have_changed_room = false;
-  bool leads_to_need = false;    // It has asked for room, or has waited for a process that did.
-  bool is_need = false;          // As in a report.
-  bool has_need_to_run = false;  // As in ForkOptions.
+  bool leads_to_need = false;  // It has asked for room, or has waited for a process that did.
+  bool is_need = false;        // As in a report.
 
   bool is_clone() const { return exit_signal != SIGCHLD && !has_execed; }  // An exec resets the signal.
   bool is_zombie() const { return news && news->is_final(); }
-  bool stands_for_need() const { return is_need || leads_to_need || has_need_to_run; }
+  bool stands_for_need() const { return is_need || leads_to_need; }
 };
 
 // Each step takes constant time. To find an entry by its number, ask ChildTables.

@@ -96,7 +96,6 @@ struct Pvproc {
   bool is_relied_on = false;     // It has been relied on as its group's anchor.
   std::uint32_t changes = 0;     // How often it has stopped or continued.
   bool left_orphans = false;     // Some descendant, or a notice, may have been left behind.
-  bool has_need_to_run = false;  // As in ForkOptions, or it is a `need` that has lost an attempt.
   bool was_told_to_end = false;  // By a signal from anybody but itself.
   std::uint64_t calls = 0;       // The sequence number of its last call.
   std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.

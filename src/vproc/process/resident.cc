@@ -35,8 +35,11 @@ bool Resident::is_in_running_need() const {
   return is_tenant() && !extras->tenancy->is_on_its_way && !extras->tenancy->is_stray;
 }
 
-void Resident::note_disturbance() {
-  if (undertaking() != nullptr) undertaking()->is_disturbed = true;
+void Resident::note_signal(int signal, SignalNews news) {
+  if (undertaking() == nullptr || !is_signal(signal)) return;
+  if (news == SignalNews::ignored) return undertaking()->forget_signal(signal);
+  undertaking()->is_disturbed = true;
+  if (news == SignalNews::from_machine) undertaking()->note_signal(signal, nullptr);
 }
 
 void Resident::add_usage(const Usage& usage) { ensure_extras().usage.add(usage); }

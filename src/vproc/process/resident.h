@@ -27,7 +27,7 @@ class Resident : public Vproc, public Runnable {
   bool must_yield() const final;
   MemoryAccount& memory() const final { return *presence[in_job]->memory; }
   void note_exec() final { pv.has_execed = true; }
-  void note_disturbance() final;
+  void note_signal(int signal, SignalNews news) final;
   void add_usage(const Usage& usage) final;
   void set_user(const UserIds& user) final;
   Disposition disposition(int signal) const final;

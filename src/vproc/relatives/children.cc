@@ -2,7 +2,7 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
-#include "vproc/process/lost_needs.h"
+#include "vproc/process/lost_work.h"
 #include "vproc/requeued.h"
 
 namespace vproc {
@@ -409,11 +409,7 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
 // It makes no difference whether the parent ever collects the child. A `need` that gives up after a lost
 // attempt ends with that status in its turn.
 void Children::note_loss(Resident& parent, const Child& child) {
-  if (child.pid.number == parent.pproc->attempt()) {
-    parent.pv.has_need_to_run = true;
-  } else if (child.stands_for_need() && is_loss_final(parent)) {
-    hooks_.need_lost(parent.pv.job, node_of_news(child, roster_));
-  }
+  if (child.pid.number != parent.pproc->attempt() && is_loss_final(parent)) hooks_.work_lost(parent.pv.job);
 }
 
 // A real program could act on a status in ways that we cannot hold back until the output that came with it is
@@ -555,7 +551,10 @@ void Children::on(Incarnation from, const Fate& fate) {
 void Children::lose(Resident& parent, Entry& entry, NodeId node) {
   RARE("child is killed by node failure");
   parent.pv.left_orphans = true;
-  parent.note_disturbance();
+  if (Undertaking* undertaking = parent.undertaking()) {
+    undertaking->is_disturbed = true;
+    undertaking->cast_doubt(Doubt::loss);
+  }
   if (hooks_.lost) hooks_.lost(entry.child.pid, parent.pv.job, node);
   // The children of a parent that has finished may have left the dead node without telling it.
   const Child& child = entry.child;

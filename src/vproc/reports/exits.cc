@@ -2,8 +2,10 @@
 
 #include "base/invariant.h"
 #include "base/wait_group.h"
-#include "vproc/process/lost_needs.h"
+#include "vproc/process/doubts.h"
+#include "vproc/process/lost_work.h"
 #include "vproc/process/orphan_count.h"
+#include "vproc/requeued.h"
 
 namespace vproc {
 namespace {
@@ -99,7 +101,9 @@ void Exits::finish(Resident& process) {
   const std::optional<Status> end = process.pproc->real_end();
   if (end && (process.was_killed_by_process || was_overtaken(process, *end)))
     process.state.correct_death(*end);
-  if (ends_as_lost_need(process)) job_notices_.add_for(process, {std::string(need_lost)});
+  if (process.state.death()->is_loss() && process.state.death() != status_of_requeued() &&
+      is_loss_final(process))
+    job_notices_.add_for(process, {std::string(work_lost)});
   if (process.debt != 0) leave_debt(process);
   const Pid pid = process.pv.pid;
   if (!may_leave_things(process) || hooks_.ties == nullptr) {
@@ -174,7 +178,7 @@ bool Exits::awaits_receipt(Resident& process) {
     Resident* recorded = residents_.find(pid);
     if (recorded == nullptr || recorded->undertaking()->stage == closed) return;
     recorded->undertaking()->stage = open;
-    if (outcome.lacks_output) {
+    if (outcome.has_failed) {
       recorded->state.correct_death(Status::exited(1));
     } else if (!outcome.receipts.empty()) {
       recorded->undertaking()->shares.back().receipts = std::move(outcome.receipts);
@@ -185,9 +189,11 @@ bool Exits::awaits_receipt(Resident& process) {
   const bool was_cut_short = process.has_had_sigkill || undertaking->is_disturbed ||
                              death.kind == Status::Kind::evicted || death == Status::timed_out() ||
                              death == Status::node_failure();
+  note_doubt_of_death(residents_, process);
   if (auto pledges = std::exchange(undertaking->pledges, {}); !pledges.empty()) {
-    undertaking->stage = being_recorded;
-    hooks_.record_end(process, death, was_cut_short, std::move(pledges), go_on);
+    undertaking->stage = being_judged;
+    hooks_.record_end(process, {death, was_cut_short, undertaking->shares.back().doubt}, std::move(pledges),
+                      go_on);
   }
   undertaking->is_disturbed = was_disturbed(process);
   if (undertaking->stage == open) {
@@ -196,7 +202,10 @@ bool Exits::awaits_receipt(Resident& process) {
       hooks_.issue_receipts(process, due, [go_on] { go_on({}); });
     }
   }
-  if (undertaking->stage == being_recorded && !process.has_had_sigkill) return true;
+  if (undertaking->stage != open && !process.has_had_sigkill) return true;
+  // No run is done without its verdict.
+  if (undertaking->stage == being_judged && death == Status::exited(0))
+    process.state.correct_death(Status::killed(SIGKILL));
   find_heirs(process, residents_.find(process.pv.parent.pid));
   return false;
 }

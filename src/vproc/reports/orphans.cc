@@ -1,6 +1,6 @@
 #include "vproc/reports/orphans.h"
 
-#include "vproc/process/lost_needs.h"
+#include "vproc/process/lost_work.h"
 
 namespace vproc {
 namespace {
@@ -41,7 +41,7 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
     }
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
-      if (entry.child.stands_for_need()) families_[pid].has_left_needs = is_loss_final(parent);
+      families_[pid].is_loss_final = is_loss_final(parent);
       tell(pid, entry, parent.pv.job);
     } else if (has_subreapers) {
       const InFlight::Token token = in_flight_.begin_exit(entry.child, parent.pv.job);
@@ -152,7 +152,7 @@ void Orphans::on_not_found(Pid parent, const Child& child, JobId job, std::funct
     if (end.node == no_node || roster_.is_alive(end)) continue;
     hooks_.perhaps_lost(job, end.node);
     if (const Family& family = families_.at(parent); family.subreapers.empty()) {
-      if (family.has_left_needs && child.stands_for_need()) hooks_.need_lost(job, end.node);
+      if (family.is_loss_final) hooks_.work_lost(job);
       break;
     }
     const request::Report loss{.child = child.pid,

@@ -42,7 +42,7 @@ class Orphans {
     std::vector<Pid> subreapers;
     absl::btree_map<Pid, Unsettled> unsettled;
     std::function<void()> done;
-    bool has_left_needs = false;  // Whose loss would be final.
+    bool is_loss_final = false;  // That of a child.
   };
 
   void tell(Pid parent, const ChildTable::Entry& entry, JobId job);

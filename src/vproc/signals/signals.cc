@@ -1,6 +1,7 @@
 #include "vproc/signals/signals.h"
 
 #include "base/invariant.h"
+#include "vproc/process/doubts.h"
 
 namespace vproc {
 namespace {
@@ -101,6 +102,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   }
   if (Undertaking* undertaking = target.undertaking()) {
     undertaking->is_disturbed |= disturbs(target, info);
+    if (!would_ignore(target, info.signal)) note_doubt_of_signal(residents_, target, info);
     undertaking->is_dismissed |= default_action(info.signal) == DefaultAction::terminate;
   }
 
@@ -178,7 +180,8 @@ void Signals::watch_alarm(Resident& process) {
   if (alarm->due <= now && process.state.is(Stage::settled)) {
     alarm->due = alarm->interval > Duration::zero() ? now + alarm->interval : Alarm::never;
     if ((process.pending() & bit_of(SIGALRM)) == 0)
-      deliver(process, {.signal = SIGALRM, .uid = process.job().uid});
+      deliver(process,
+              {.signal = SIGALRM, .uid = process.job().uid, .origin = SignalInfo::Origin::own_alarm});
   }
   if (!alarm || alarm->due >= Alarm::never) return;
   with_alarms_.insert(process.pv.pid);
@@ -193,7 +196,11 @@ void Signals::on_parent_ended(Resident& child, Pid parent, bool may_have_been_lo
     return hooks_.attempt_orphaned(child);
   }
   const std::uint8_t signal = child.extras->dies_with_parent ? SIGKILL : child.extras->parent_death_signal;
-  if (signal != 0) deliver(child, {signal, parent.number, child.job().uid});
+  if (signal != 0)
+    deliver(child, {.signal = signal,
+                    .sender = parent.number,
+                    .uid = child.job().uid,
+                    .origin = SignalInfo::Origin::parents_death});
 }
 
 void Signals::set_disposition(Resident& process, int signal, Disposition disposition) {

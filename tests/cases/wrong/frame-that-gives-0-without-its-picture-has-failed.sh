@@ -1,5 +1,5 @@
-# A command that gives 0, and leaves a file of its -o missing or as it was, gives 1, and --on fail tries it again. A picture that an earlier
-# attempt of the same need made counts. Control: the needs have no -o, and all give 0 at once.
+# A command that gives 0, and leaves a file of its -o missing or as it was, gives 1, and --on fail tries it again. A picture that a failed
+# attempt of the same need made does not count. Control: the needs have no -o, and all give 0 at once.
 machines 3
 mkdir folder
 echo old | tee old rewritten >folder/old
@@ -19,7 +19,7 @@ END
 for options in '' '--retry 1'; do
 	rm -f late early
 	try shot 30 on 1 vp run $options shot
-	expect 0 "$(either '1 1 1 1 0 0 0 0' '0 0 0 0 0 0 0 0')"
+	expect 0 "$(either '1 1 1 1 0 0 0 1' '0 0 0 0 0 0 0 0')"
 	control || [[ -e late && $(grep -cE 'never made|left as it was' shot.err) = 2 ]] || fail "no reason is given: $seen"
 done
 try first 20 on 1 vp run need $(either '-o missing' '') true

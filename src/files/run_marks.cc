@@ -1,0 +1,193 @@
+#include "files/run_marks.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <filesystem>
+#include <sstream>
+
+#include "files/operations.h"
+#include "files/walk.h"
+#include "os/own_folder.h"
+
+namespace vproc::files {
+namespace {
+
+namespace fs = std::filesystem;
+using Run = local::MarkRun::Run;
+
+// What a name leads to, if it is not a regular file with that many bytes.
+constexpr std::int64_t nothing = -1, other_thing = -2;
+
+// It is stored as its fields, in decimal and in this order. A later release may add more.
+struct Mark {
+  Run run;
+  std::int64_t found = other_thing;
+  std::uint32_t set_aside = 0;  // The highest number that a file has been set aside under.
+  bool is_shared = false;       // Two needs write the file.
+
+  bool is_of_need(const Run& other) const { return run.job == other.job && run.need == other.need; }
+  // A file that has only grown or been patched may still hold what was found, as a log or a database does.
+  bool shows_remade(std::int64_t size) const { return size >= 0 && (found == nothing || size < found); }
+};
+
+std::string text_of(const Mark& mark) {
+  const Run& run = mark.run;
+  return fmt::format("{} {} {} {} {} {} {} {:d}", run.job.number, run.job.birth, run.jobs_attempt, run.need,
+                     run.number, mark.found, mark.set_aside, mark.is_shared);
+}
+
+// One output, with its marks.
+class Output {
+ public:
+  Output(const local::MarkRun& request, const std::string& file, int start, int marks, SharedPaths* shared);
+
+  void begin();
+  void finish();
+
+ private:
+  std::int64_t size_at(const fs::path& path) const;
+  void refresh(int folder, const std::string& path) const;
+  std::optional<Mark> read(const std::string& name) const;
+  bool create(const Mark& mark) const;
+  void replace(const Mark& mark) const;
+  fs::path aside(std::uint32_t number) const;
+  bool set_aside(std::int64_t size, Mark& own) const;
+
+  const local::MarkRun& request_;
+  const fs::path file_;
+  const int start_, marks_;
+  SharedPaths* const shared_;
+  std::string running_, done_;  // The names of the mark of a run that is not done, and of one that is.
+};
+
+Output::Output(const local::MarkRun& request, const std::string& file, int start, int marks,
+               SharedPaths* shared)
+    : request_(request), file_(file), start_(start), marks_(marks), shared_(shared) {
+  const std::string whole = (request.path / file_).lexically_normal();
+  const XXH128_hash_t hash = XXH3_128bits(whole.data(), whole.size());
+  running_ = fmt::format(".vp-run-{:016x}{:016x}", hash.high64, hash.low64);
+  done_ = fmt::format(".vp-done-{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+void Output::refresh(int folder, const std::string& path) const {
+  if (shared_ != nullptr)
+    std::ignore =
+        walk(*shared_, {.path = path, .follows_last = false, .folder = folder, .is_own_look = true});
+}
+
+std::int64_t Output::size_at(const fs::path& path) const {
+  refresh(start_, path);
+  struct statx found {};
+  if (statx(start_, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &found) != 0)
+    return errno == ENOENT ? nothing : other_thing;
+  return S_ISREG(found.stx_mode) ? static_cast<std::int64_t>(found.stx_size) : other_thing;
+}
+
+std::optional<Mark> Output::read(const std::string& name) const {
+  refresh(marks_, name);
+  std::string text(256, '\0');
+  text.resize(std::max<ssize_t>(readlinkat(marks_, name.c_str(), text.data(), text.size()), 0));
+  Mark mark;
+  Run& run = mark.run;
+  std::istringstream fields(text);
+  fields >> run.job.number >> run.job.birth >> run.jobs_attempt >> run.need >> run.number >> mark.found >>
+      mark.set_aside >> mark.is_shared;
+  return fields ? std::optional(mark) : std::nullopt;
+}
+
+// False if there is one already.
+bool Output::create(const Mark& mark) const {
+  return symlinkat(text_of(mark).c_str(), marks_, running_.c_str()) == 0 || errno != EEXIST;
+}
+
+void Output::replace(const Mark& mark) const {
+  unlinkat(marks_, running_.c_str(), 0);
+  create(mark);
+}
+
+fs::path Output::aside(std::uint32_t number) const {
+  constexpr std::size_t longest_name = 220;
+  const std::string name = file_.filename();
+  return file_.parent_path() /
+         fmt::format(".{}.unfinished{}", name.size() <= longest_name ? name : running_.substr(1), number);
+}
+
+// What an earlier run has left may be the only good copy, so none is replaced.
+bool Output::set_aside(std::int64_t size, Mark& own) const {
+  if (size == 0) return unlinkat(start_, file_.c_str(), 0) == 0;
+  std::uint32_t number = own.set_aside + 1;
+  while (size_at(aside(number)) >= 0) ++number;
+  if (renameat(start_, file_.c_str(), start_, aside(number).c_str()) != 0) return false;
+  own.set_aside = number;
+  return true;
+}
+
+void Output::begin() {
+  const Run& run = request_.run;
+  const std::int64_t size = size_at(file_);
+  Mark own{run, size};
+  std::optional<Mark> earlier;
+  if (run.number > 1 || run.jobs_attempt > 1) earlier = read(running_);
+  if (!earlier && run.number > 1) {
+    // Its node may have been lost between the verdict and the report.
+    earlier = read(done_);
+    if (earlier && !earlier->is_of_need(run)) earlier.reset();
+  }
+  if (!earlier && create(own)) return;
+  if (!earlier) earlier = read(running_);
+  if (!earlier) return replace(own);
+
+  const bool is_late = earlier->is_of_need(run) ? earlier->run.number >= run.number
+                                                : earlier->run.jobs_attempt > run.jobs_attempt;
+  if (is_late || earlier->is_shared) return;
+  if (earlier->run.job == run.job && !earlier->is_of_need(run)) {
+    earlier->is_shared = true;
+    if (!run.is_inner) replace(*earlier);  // The need around an inner one answers for the file.
+    return;
+  }
+  own.set_aside = earlier->set_aside;
+  if (earlier->shows_remade(size)) {
+    // A checkpoint may say how much of the file has been written.
+    const bool is_in_use = size != 0 && request_.step == local::MarkRun::Step::go_on_from_checkpoint;
+    own.found = !is_in_use && set_aside(size, own) ? nothing : earlier->found;
+  }
+  replace(own);
+}
+
+void Output::finish() {
+  const std::optional<Mark> mark = read(running_);
+  if (!mark || (request_.run.is_inner && !mark->is_of_need(request_.run))) return;
+  renameat(marks_, running_.c_str(), marks_, done_.c_str());
+  for (std::uint32_t number = mark->set_aside; number > 0; --number) {
+    if (size_at(aside(number)) < 0 || unlinkat(start_, aside(number).c_str(), 0) != 0) return;
+  }
+}
+
+}  // namespace
+
+OrErrno<local::Reply> mark_run(const local::MarkRun& request, SharedPaths* shared) {
+  const std::optional<Route> route = route_of(Open{request.path, O_RDONLY});
+  if (!route) return tl::unexpected(local::has_no_stamp);
+  const os::Fd start(openat(route->folder, route->path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!start) return tl::unexpected(errno);
+  if (shared != nullptr) std::ignore = walk(*shared, {.path = request.marks, .is_own_look = true});
+  const bool begins = request.step != local::MarkRun::Step::finish;
+  OrErrno<os::Fd> marks = os::open_own_folder(request.marks);
+  if (!marks && begins) marks = os::enter_own_folder(request.marks);
+  if (!marks) return tl::unexpected(marks.error());
+  for (const std::string& file : request.files) {
+    Output output(request, file, start.get(), marks->get(), shared);
+    if (begins) {
+      output.begin();
+    } else {
+      output.finish();
+    }
+  }
+  return {};
+}
+
+}  // namespace vproc::files
