@@ -8,11 +8,17 @@
 #include "streams/streams.h"
 
 namespace vproc {
+namespace {
+
+constexpr Duration life_of_stall = 1500ms;  // Two of an agent's reports.
+
+}  // namespace
 
 AgentReports::AgentReports(Node& node, agent::Agents& agents, RealFiles& files, Stalls& stalls)
     : node_(node), files_(files), stalls_(stalls) {
   agents.on<files::ProgramStalled>([this](const agent::AgentLink& link, const files::ProgramStalled& stall) {
     stalled_programs_[link.job().id] = stall.path.substr(0, PATH_MAX);
+    last_stalls_[link.job().id] = node_.timers().now();
   });
   agents.on<files::BytesRefused>([&node](const agent::AgentLink& link, const files::BytesRefused& refusal) {
     node.kernel().add_notice(link.job().id, refusal_of_bytes(std::clamp(refusal.error, EPERM, EHWPOISON)));
@@ -41,9 +47,15 @@ AgentReports::AgentReports(Node& node, agent::Agents& agents, RealFiles& files, 
   });
 }
 
+bool AgentReports::is_program_stalled(JobId job) const {
+  const auto last = last_stalls_.find(job);
+  return last != last_stalls_.end() && node_.timers().now() < last->second + life_of_stall;
+}
+
 void AgentReports::look_for_stalls(Instant now) {
   if (now < next_look_) return;
   next_look_ = now + Stalls::period * 3 / 4;
+  std::erase_if(last_stalls_, [this](const auto& entry) { return !is_program_stalled(entry.first); });
   std::vector<files::FileWait> waits = files_.waits_longer_than(Stalls::period / 2);
   for (auto& [job, path] : std::exchange(stalled_programs_, {})) waits.push_back({job, std::move(path)});
   if (waits.empty()) return;

@@ -80,7 +80,8 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                   [this](Vproc& first, std::string_view directory, std::string_view script_copy) {
                     return clients_.jobs().prerequisites().poll(first, directory, script_copy);
                   },
-              .survivors = &survivors_}),
+              .survivors = &survivors_,
+              .may_be_written_late = std::bind_front(&KilledWrites::may_spoil, &killed_writes_)}),
       pen_(loop, std::bind_front(&Node::submit, &node_), config.history, config.history_key,
            [](std::string_view trouble) { spdlog::error("the history is not being written: {}", trouble); }),
       restored_ends_(loop, node_, config.history, config.history_key),
@@ -128,8 +129,9 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
   node_.room().name_devices(config.devices);
   node_.room().hooks().are_programs_held_up = [this](JobId job) { return agents_.permits().is_in_line(job); };
   node_.room().hooks().flush = std::bind_front(&Services::flush_writes_of, this);
+  node_.room().hooks().waits_for_files = std::bind_front(&AgentReports::is_program_stalled, &agent_reports_);
   if (config.heeds_ties)
-    add_listener(programs_.hooks().leaving, std::bind_front(&KilledWrites::on_leaving, &killed_writes_));
+    programs_.hooks().ending = std::bind_front(&KilledWrites::on_leaving, &killed_writes_);
   if (config.heeds_ties)
     keepers_.hooks().ending = std::bind_front(&KilledWrites::on_leaving, &killed_writes_);
   node_.room().kept_holds().await_last_attempt = std::bind_front(await_last_attempt, std::ref(ledger_));

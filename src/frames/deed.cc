@@ -365,8 +365,8 @@ void DeedChecks::pledge(const Subject& need, const Deed& deed, bool is_again) {
     watched = watch_streams(need);
   }
   Kernel::pledge(need.self, encode(pledge), watched, is_again);
-  if (need.self.job().may_overlap)
-    Kernel::name_outputs(need.self, digests_of_outputs(need.folder, need.files));
+  Kernel::name_outputs(need.self, digests_of_outputs(need.folder, need.files),
+                       need.self.job().may_overlap && !need.is_under_make);
 }
 
 }  // namespace vproc::frames

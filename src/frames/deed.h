@@ -49,7 +49,8 @@ class DeedChecks {
     std::string_view make_flags;
     local::MarkRun::Run run;
     bool may_run_again = false;
-    bool goes_on = false;  // With a kept frame, which is the same run.
+    bool goes_on = false;        // With a kept frame, which is the same run.
+    bool is_under_make = false;  // Which would take its half picture for a target that is up to date.
   };
 
   std::optional<bool> is_done(const Subject& need, Deed& deed);

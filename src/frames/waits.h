@@ -5,9 +5,10 @@
 
 namespace vproc::frames {
 
-inline constexpr std::string_view waiting_for = "waiting for ",
-                                  waiting_for_caches = "waiting for its mounts' caches to expire",
-                                  waiting_for_survivor =
-                                      "waiting for a frame that an earlier attempt of the job has begun";
+inline constexpr std::string_view
+    waiting_for = "waiting for ",
+    waiting_for_caches = "waiting for its mounts' caches to expire",
+    waiting_for_survivor = "waiting for a frame that an earlier attempt of the job has begun",
+    waiting_for_late_writes = "waiting for a killed need's writes to its files to reach their file server";
 
 }  // namespace vproc::frames

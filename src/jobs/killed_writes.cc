@@ -46,7 +46,8 @@ KilledWrites::KilledWrites(Roster& roster, Timers& timers, Post& post, Kernel& k
       post_(post),
       kernel_(kernel),
       ledger_(ledger),
-      flush_(std::move(flush)) {
+      flush_(std::move(flush)),
+      owed_outputs_(roster, timers, post) {
   post.on<Unsent>([this](Incarnation, Unsent news) { tell_all(news.job); });
   post.on<Warning>([this](Incarnation, const Warning& warning) { note(warning); });
   post.on<Ask>([this](Incarnation from, Ask ask) {
@@ -55,17 +56,19 @@ KilledWrites::KilledWrites(Roster& roster, Timers& timers, Post& post, Kernel& k
   post.on<Landed>([this](Incarnation from, Landed news) {
     if (const auto asked = landed_.find(news.job); asked != landed_.end())
       asked->second.nodes.insert(from.node);
+    owed_outputs_.forget(news.job, from.node);
   });
   roster.on_change([this](const ViewChange& change) { warn_joiners(change.joined); });
 }
 
 void KilledWrites::on_leaving(const Vproc& program) {
-  const JobId job = program.job().id;
   if (!Kernel::has_died(program)) return;
   const Status death = Kernel::death_of(program);
-  if (death.kind == Status::Kind::exited || death == Status::killed(SIGPIPE)) return;
+  if (death.kind == Status::Kind::exited) return;
   const bool may_run_again = program.job().attempt != 0 && !Kernel::is_interrupted(program);
-  if (program.job().is_detached || may_run_again) return begin_flush(job);
+  // SIGPIPE ends many a pipeline, whose job should not wait for a flush.
+  if ((program.job().is_detached || may_run_again) && death != Status::killed(SIGPIPE))
+    return begin_flush(program);
   ending_.emplace_back(timers_.now() + patience_with_exit, program.pid());
   exit_timer_.set_within(patience_with_exit);
 }
@@ -73,22 +76,33 @@ void KilledWrites::on_leaving(const Vproc& program) {
 // Ctrl-C must not wait for a flush, so after that one is begun only if a program cannot end.
 void KilledWrites::review_exits() {
   for (; !ending_.empty() && ending_.front().first <= timers_.now(); ending_.pop_front()) {
-    if (const Vproc* stuck = kernel_.find(ending_.front().second)) begin_flush(stuck->job().id);
+    if (const Vproc* stuck = kernel_.find(ending_.front().second)) begin_flush(*stuck);
   }
   if (!ending_.empty())
     exit_timer_.set(std::max(ending_.front().first - timers_.now(), patience_with_exit / 4));
 }
 
-void KilledWrites::begin_flush(JobId job) {
-  if (const auto known = unflushed_.find(job); known != unflushed_.end()) {
-    known->second.has_more = true;
-    return;
-  }
-  if (!flush_(job, lifetime_.guard([this, job] { on_flushed(job); }))) return;
+void KilledWrites::begin_flush(const Vproc& program) {
+  const JobId job = program.job().id;
+  const bool is_under_way = unflushed_.contains(job);
+  if (!is_under_way && !flush_(job, lifetime_.guard([this, job] { on_flushed(job); }))) return;
   Unflushed& unflushed = unflushed_[job];
+  unflushed.has_more = is_under_way;
+  std::vector<std::uint64_t> news;
+  for (const std::uint64_t output : Kernel::outputs_of(program)) {
+    if (unflushed.outputs.insert(output).second) news.push_back(output);
+  }
+  if (is_under_way && !unflushed.patience->is_set()) owed_outputs_.tell_all(job, std::move(news));
+  if (is_under_way) return;
   unflushed.let_job_end = kernel_.expect_notice(job);
   unflushed.patience = std::make_unique<Timer>(timers_, [this, job] { warn(job); });
   unflushed.patience->set(patience_with_flush);
+}
+
+bool KilledWrites::may_spoil(const WorkingFolder& folder, const room::NeedFiles& files) {
+  const auto debtors = owed_outputs_.debtors_of(folder, files);
+  for (const auto& [job, node] : debtors) post_.send(node, Ask{job});
+  return !debtors.empty();
 }
 
 void KilledWrites::on_flushed(JobId job) {
@@ -122,6 +136,8 @@ void KilledWrites::note(const Warning& warning) {
 }
 
 void KilledWrites::warn_joiners(const NodeSet& joined) {
+  for (const auto& [job, unflushed] : unflushed_)
+    owed_outputs_.tell(joined, job, {unflushed.outputs.begin(), unflushed.outputs.end()});
   for (const Warning& warning : warnings_) {
     if (!unflushed_.contains(warning.job)) continue;
     for (const Member& member : roster_.view().members) {
@@ -145,6 +161,8 @@ void KilledWrites::forget(JobId job) {
 }
 
 void KilledWrites::warn(JobId job) {
+  const std::set<std::uint64_t>& outputs = unflushed_.at(job).outputs;
+  owed_outputs_.tell_all(job, {outputs.begin(), outputs.end()});
   for (const NodeId coordinator : roster_.view().coordinators) {
     if (roster_.is_up(coordinator)) post_.send(coordinator, Unsent{job});
   }

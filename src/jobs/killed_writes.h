@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "jobs/gate.h"
 #include "jobs/ledger.h"
+#include "jobs/owed_outputs.h"
 #include "link/post.h"
 #include "vproc/kernel.h"
 
@@ -24,7 +25,9 @@ class KilledWrites {
     return std::nullopt;
   };
 
-  void on_leaving(const Vproc& program);  // A real one, which is ending or moving.
+  void on_leaving(const Vproc& program);  // A real one, which has died.
+  // Whether a killed need of any job has unsent writes to one of these files. It is asked until it is false.
+  bool may_spoil(const WorkingFolder& folder, const room::NeedFiles& files);
   // An attempt waits for the writes of its job's earlier ones, and of killed jobs that were like it.
   std::optional<Gate::Bar> bar_to(const Gate::Entrant& entrant);
 
@@ -45,7 +48,8 @@ class KilledWrites {
   struct Unflushed {
     std::function<void()> let_job_end;  // Null once it may.
     std::unique_ptr<Timer> patience;
-    bool has_more = false;  // Another program was killed since the flush began.
+    bool has_more = false;            // Another program was killed since the flush began.
+    std::set<std::uint64_t> outputs;  // Of the needs that they were part of.
   };
   struct Answers {
     bool follow_end = false;  // Of the job. Earlier ones say nothing of what was killed since.
@@ -61,7 +65,7 @@ class KilledWrites {
   bool may_have_writes_out(JobId killed);
   void forget(JobId job);
   void review_exits();
-  void begin_flush(JobId job);
+  void begin_flush(const Vproc& program);
   void on_flushed(JobId job);
   void warn(JobId job);
   void tell_all(JobId job);
@@ -80,6 +84,7 @@ class KilledWrites {
   std::deque<std::pair<Instant, Pid>> ending_;  // Each is stuck if it is still here by then.
   std::deque<Warning> warnings_;                // The latest.
   std::deque<JobId> told_;                      // By this node, to all. Likewise.
+  OwedOutputs owed_outputs_;
   Timer exit_timer_{timers_, [this] { review_exits(); }};
   Lifetime lifetime_;
 };

@@ -29,6 +29,7 @@ struct ProgramHooks {
   std::function<void(const Vproc& process, pid_t real_pid)> running;
   // It is about to be frozen or ended. If it runs here again, `running` is called again.
   std::function<void(const Vproc& process)> leaving;
+  std::function<void(const Vproc& process)> ending;  // Once, whether it was running, frozen or stopped.
   // Asked once about a program that SIGKILL has ended, if we did not send it.
   std::function<bool(const Vproc& process)> was_killed_for_memory;
   likeness::Likeness* likeness = nullptr;  // Without it, all machines are taken to be alike.

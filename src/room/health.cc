@@ -7,6 +7,7 @@ namespace vproc::room {
 namespace {
 
 constexpr std::uint32_t failures_until_sick = 3;
+constexpr std::uint64_t growth_of_rest_between_trials = 16;
 
 bool is_sick(const std::map<std::string, std::uint32_t>& record, const std::string& machine) {
   const auto failures = record.find(machine);
@@ -21,7 +22,39 @@ bool Health::on(const Member& sender, const Outcome& outcome) {
   const bool was_sick = is_sick(record, sender.machine);
   std::uint32_t& failures = record[sender.machine];
   failures = outcome.failures == 0 ? 0 : failures + outcome.failures;
-  return was_sick != is_sick(record, sender.machine);
+  const bool has_changed = was_sick != is_sick(record, sender.machine);
+  Trials& trials = trials_[outcome.job];
+  trials.machines.erase(sender.machine);
+  if (outcome.failures == 0) return begin_trials(record, trials) || has_changed;
+  if (has_changed) trials = {};
+  return has_changed;
+}
+
+// If most machines have failed a job, it more likely had a stretch of bad frames. Only a success clears a
+// machine, so once frames succeed again each is tried with one that would otherwise wait. That happens ever
+// more seldom.
+bool Health::begin_trials(const Record& record, Trials& trials) const {
+  if (++trials.successes < trials.next) return false;
+  trials.next *= growth_of_rest_between_trials;
+  std::set<std::string> sick, well;
+  for (const auto& [number, node] : books_.nodes()) {
+    const std::string& machine = node.member.machine;
+    if (node.member.takes_needs() && record.contains(machine))
+      (is_sick(record, machine) ? sick : well).insert(machine);
+  }
+  if (sick.size() <= well.size()) return false;
+  trials.machines = std::move(sick);
+  return true;
+}
+
+bool Health::is_on_trial(const Demand& demand, const Record& record, const Member& node) const {
+  const auto trials = trials_.find(demand.job);
+  if (trials == trials_.end() || !trials->second.machines.contains(node.machine)) return false;
+  return std::ranges::none_of(books_.nodes(), [&](const auto& entry) {
+    const NodeBook& other = entry.second;
+    return other.member.takes_needs() && demand.suits(other.member) &&
+           !is_sick(record, other.member.machine) && other.has_room_for(demand.need);
+  });
 }
 
 // A job with no failures left has no node that would report its end.
@@ -30,6 +63,7 @@ void Health::forget(const std::string& machine) {
   std::erase_if(jobs_, [](const auto& entry) {
     return std::ranges::all_of(entry.second, [](const auto& streak) { return streak.second == 0; });
   });
+  std::erase_if(trials_, [this](const auto& entry) { return !jobs_.contains(entry.first); });
 }
 
 bool Health::is_passed_over(const Demand& demand, const Member& node) const {
@@ -47,7 +81,7 @@ bool Health::is_passed_over(const Demand& demand, const Member& node) const {
   if (is_node_sick) {
     const auto [verdict, is_new] = verdicts_.try_emplace(demand);
     if (is_new) verdict->second = do_others_better(demand, record->second);
-    if (verdict->second) return true;
+    if (verdict->second && !is_on_trial(demand, record->second, node)) return true;
   }
   const Flaws other_flaws = flaws_of(node, false);
   return other_flaws != Flaws() && std::ranges::any_of(books_.nodes(), [&](const auto& entry) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 #include <utility>
@@ -19,9 +20,15 @@ class Health {
   // Each says whether some work may now go where it could not.
   bool on(const Member& sender, const Outcome& outcome);
   bool set_lossy(const NodeSet& lossy) { return std::exchange(lossy_, lossy) != lossy; }
-  void forget(JobId job) { jobs_.erase(job); }
+  void forget(JobId job) {
+    jobs_.erase(job);
+    trials_.erase(job);
+  }
   void forget(const std::string& machine);
-  void clear() { jobs_.clear(); }
+  void clear() {
+    jobs_.clear();
+    trials_.clear();
+  }
   // Whether others do better is found out once in each round for each demand, since it takes a search of the
   // farm.
   void begin_round() { verdicts_.clear(); }
@@ -39,11 +46,20 @@ class Health {
   // best.
   using Flaws = std::tuple<bool, std::size_t, bool>;
 
+  // Since a machine last became sick.
+  struct Trials {
+    std::set<std::string> machines;  // Until their next outcome.
+    std::uint64_t successes = 0, next = 1;
+  };
+
+  bool begin_trials(const Record& record, Trials& trials) const;
+  bool is_on_trial(const Demand& demand, const Record& record, const Member& node) const;
   bool do_others_better(const Demand& demand, const Record& record) const;
   bool is_promising(const Demand& demand, const Record& record, const NodeBook& node) const;
 
   Books& books_;
-  std::map<JobId, Record> jobs_;  // Only those that have had a failure.
+  std::map<JobId, Record> jobs_;    // Only those that have had a failure.
+  std::map<JobId, Trials> trials_;  // Of those.
   NodeSet lossy_;
   mutable std::map<Demand, bool> verdicts_;
 };

@@ -12,6 +12,7 @@ constexpr Duration tick_interval = 100ms;  // Nothing announces that a process h
 constexpr Duration tick_in_move = 10ms;    // A process that leaves takes no count of the time since the last.
 constexpr Duration longest_tick = 1s;      // A node that was paused does not hold that against its needs.
 constexpr Duration grace_of_remains = 2s;  // What a failed attempt has left may be running a trap.
+constexpr Duration longest_excuse = 1h;    // A mount may never answer again.
 
 const Lease* lease_of(const Vproc& tenant, Pid holder) {
   const std::vector<Lease>& leases = Kernel::tenancy_of(tenant)->leases;
@@ -209,6 +210,7 @@ void Leases::tick() {
     timed_[id] = timers_.now();
     if (!pass_time(id, std::min(timers_.now() - since, longest_tick))) {
       timed_.erase(id);
+      excused_.erase(id);
     } else if (!holds_.find(id)->awaited.empty()) {
       timer_.set_within(tick_in_move);
     }
@@ -244,9 +246,11 @@ bool Leases::pass_time(HoldId id, Duration span) {
     }
   }
   std::erase_if(leases, [](const auto& entry) { return !entry.second.first.time_left; });
+  const bool is_excused = waits_for_files(hold->demand.job) && (excused_[id] += span) < longest_excuse;
   for (auto& [holder, entry] : leases) {
     auto& [lease, tenants] = entry;
-    if (lease.fate || !are_stopped(tenants, holder)) *lease.time_left -= std::min(*lease.time_left, span);
+    if (lease.fate || (!is_excused && !are_stopped(tenants, holder)))
+      *lease.time_left -= std::min(*lease.time_left, span);
     for (Vproc* tenant : tenants) replace(*tenant, lease);
   }
   for (const auto& [holder, entry] : leases) {

@@ -22,6 +22,8 @@ class Leases {
  public:
   Leases(const Roster& roster, Timers& timers, Post& post, Kernel& kernel, const Holds& holds);
 
+  std::function<bool(JobId job)> waits_for_files = [](JobId) { return false; };  // As in RoomHooks.
+
   static Lease draw_up(Pid holder, const Terms& terms, bool is_attempt);
 
   struct Ending {
@@ -66,8 +68,9 @@ class Leases {
   Post& post_;
   Kernel& kernel_;
   const Holds& holds_;
-  std::map<HoldId, Instant> timed_;  // Each with the moment up to which its time has been counted.
-  std::map<Pid, Exit> exits_;        // By holder.
+  std::map<HoldId, Instant> timed_;     // Each with the moment up to which its time has been counted.
+  std::map<HoldId, Duration> excused_;  // Of those: time that a file server's stalls have taken.
+  std::map<Pid, Exit> exits_;           // By holder.
   std::map<std::pair<HoldId, Pid>, std::set<Incarnation>> askers_;  // They await an Ended.
   Timer timer_;
 };

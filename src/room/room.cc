@@ -90,6 +90,9 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Kernel& kernel, OnRecord 
     const Member* member = latest_of(node);
     return member != nullptr && is_forgotten(*member);
   };
+  leases_->waits_for_files = [this](JobId job) {
+    return hooks_.waits_for_files && hooks_.waits_for_files(job);
+  };
   kept_holds_->survey = std::bind_front(&Room::survey, this);
   queue_.are_programs_held_up = [this](JobId job) {
     return hooks_.are_programs_held_up && hooks_.are_programs_held_up(job);

@@ -49,6 +49,7 @@ struct RoomHooks {
   // A need's programs have at least that much memory together. Pages that they share count once.
   std::function<void(HoldId id, std::uint64_t bytes)> measured;
   std::function<bool(JobId job, std::function<void()> done)> flush;  // See Flushes.
+  std::function<bool(JobId job)> waits_for_files;       // One of its programs here does, for a file server.
   std::function<bool(JobId job)> are_programs_held_up;  // The job waits for its permit to run some here.
 };
 

@@ -50,6 +50,8 @@ struct ShellOptions {
   std::function<std::optional<bool>(Vproc&, std::string_view, std::string_view)>
       may_begin;                           // Prerequisites::poll
   frames::Survivors* survivors = nullptr;  // Without it, no job may overlap its attempts.
+  std::function<bool(const WorkingFolder&, const room::NeedFiles&)>
+      may_be_written_late;  // KilledWrites::may_spoil
   // For tests: before every step, each process is replaced by a copy restored from its image.
   // That shows any state that a move would lose. It is off because it only adds work; neither that cost nor a
   // gain was measured. Turn it on, in `vsh` by VSH_RESTORE_EVERY_STEP=1, to test a change to the shell's

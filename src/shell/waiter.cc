@@ -264,6 +264,7 @@ std::string Waiter::command_words() const {
 std::optional<std::string> Waiter::waits_for() const {
   if (cache_timer_ != nullptr && cache_timer_->is_set()) return std::string(frames::waiting_for_caches);
   if (wish_.awaits_survivor) return std::string(frames::waiting_for_survivor);
+  if (awaits_late_writes_) return std::string(frames::waiting_for_late_writes);
   const room::Place::Range range = place_.range();
   const std::string_view where = range == room::Place::Range::farm      ? ""
                                  : range == room::Place::Range::machine ? " on its own machine"
@@ -417,7 +418,8 @@ frames::DeedChecks::Subject Waiter::as_subject() {
           {job.id, job.attempt, wish_.origin.number, wish_.number,
            Kernel::is_undertaken(*self_) && !wish_.record},
           !job.receipts.empty() || wish_.is_attempt || wish_.terms.is_replaceable,
-          wish_.terms.keeping.or_blank().left.has_value()};
+          wish_.terms.keeping.or_blank().left.has_value(),
+          make_flags != nullptr};
 }
 
 std::vector<frames::Inherited> Waiter::inherited() {
@@ -431,8 +433,15 @@ bool Waiter::is_held_up_by_survivor() {
   return wish_.awaits_survivor;
 }
 
+bool Waiter::is_held_up_by_late_writes() {
+  const auto& may_be_written_late = services_.options.may_be_written_late;
+  awaits_late_writes_ = may_be_written_late && may_be_written_late(state_.settings->folder, wish_.files);
+  if (awaits_late_writes_) services_.room.wake_soon(*self_);
+  return awaits_late_writes_;
+}
+
 bool Waiter::is_to_do() {
-  if (is_held_up_by_survivor()) return false;
+  if (is_held_up_by_survivor() || is_held_up_by_late_writes()) return false;
   if (!wish_.deed || wish_.deed->is_to_do) return true;
   const std::optional<bool> is_done = checks_.is_done(as_subject(), *wish_.deed);
   if (!is_done) return false;

@@ -55,6 +55,7 @@ class Waiter : public Shell {
   bool is_held_up_by_survivor();    // See frames/survivors.h.
   void start_afresh();              // For a requeue of a need that has made no attempt.
   bool has_cleared_checkpoint();
+  bool is_held_up_by_late_writes();
   frames::DeedChecks::Subject as_subject();
   std::vector<frames::Inherited> inherited();
   void follow_parent() { wish_.followed = services_.room.follow_parent(*self_, wish_.followed); }
@@ -100,7 +101,7 @@ class Waiter : public Shell {
 
   room::Place place_;
   std::unique_ptr<Timer> cache_timer_;
-  bool is_weighed_ = false;
+  bool is_weighed_ = false, awaits_late_writes_ = false;
   Box<std::string> mark_;                // The path of the mark of its skip, whether or not there is one.
   Charge files_charge_;                  // For the names of -i and -o.
   std::optional<bool> are_inputs_same_;  // As before the first attempt. Found out each time that it has room.

@@ -23,6 +23,8 @@ constexpr int most_whole_syncs = 3;  // Busy disks of the machine's own may keep
 // A program that has not ended by then waits for something else than NFS. A bystander that still writes is
 // then killed, since the cache would never be clean.
 constexpr Duration longest_forcing = 5s;
+// The machine is then unfenced whatever is left, and the jobs are told that their writes may have landed.
+constexpr Duration longest_discard = 5min;
 
 // An agent holds each mapped file by its path alone, until it has flushed it after its unmapping.
 bool may_have_mapped_bytes(const HeldFile& file, const std::vector<HeldFile>& all) {
@@ -187,18 +189,23 @@ bool Debts::discard() {
   lock.unlock();
   const auto is_open = [this](std::uint64_t device) { return mounts_.at(device)->is_open(); };
   if (owed && !std::ranges::all_of(*owed, is_open)) owed.reset();
-  std::vector<std::future<void>> discards;
+  std::vector<std::future<bool>> discards;
   for (const std::uint64_t device : owed.value_or(devices_of(mounts_))) {
-    const NfsMount& mount = *mounts_.at(device);
-    if (mount.is_ours()) discards.push_back(on_thread([&] { discard_on(mount, !owed); }));
+    if (mounts_.at(device)->is_ours())
+      discards.push_back(on_thread([&, device] { return discard_on(mounts_.at(device), !owed); }));
   }
-  for (const std::future<void>& one : discards) one.wait();
-  return destroy_connections_to(ports_of(mounts_));
+  bool are_all_clean = true;
+  for (std::future<bool>& one : discards) are_all_clean &= one.get();
+  return destroy_connections_to(ports_of(mounts_)) && are_all_clean;
 }
 
 // The proof: behind a shut gate, a flush can end unforced only if nothing is left to send.
-void Debts::discard_on(const NfsMount& mount, bool awaits_programs) {
+bool Debts::discard_on(const std::shared_ptr<const NfsMount>& owed, bool awaits_programs) {
+  const NfsMount& mount = *owed;
+  const auto begin_flush = [&owed] { return on_thread([owed] { owed->flush(); }); };
   const std::function<void()> fail_requests = mount.prepare_to_fail_requests();
+  if (!fail_requests) return is_ready(begin_flush(), longest_forcing);
+  const Clock::time_point limit = Clock::now() + longest_discard;
   const Clock::time_point late = Clock::now() + longest_forcing;
   const auto force = [&](bool are_all_asked) {
     tell_bystanders(mount.mount().device, Clock::now() < late ? SIGBUS : SIGKILL, are_all_asked);
@@ -208,13 +215,15 @@ void Debts::discard_on(const NfsMount& mount, bool awaits_programs) {
   force(true);
   while (awaits_programs && !have_programs_ended() && Clock::now() < late) force(false);
   for (int round = 0; mount.is_open() || round < most_whole_syncs; ++round) {
-    const std::future<void> flush = on_thread([&mount] { mount.flush(); });
+    const std::future<void> flush = begin_flush();
     const bool is_clean = is_ready(flush, time_for_clean_flush);
     force(!is_clean);
     if (is_clean) break;
-    while (!is_ready(flush)) force(false);
+    while (!is_ready(flush) && Clock::now() < limit) force(false);
+    if (Clock::now() >= limit) return false;
   }
   tell_bystanders(mount.mount().device, SIGBUS, true);
+  return true;
 }
 
 // The machine has one cache for each file system, and so their unsent bytes go with ours. Asking each of

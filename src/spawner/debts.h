@@ -34,7 +34,7 @@ class Debts : public std::enable_shared_from_this<Debts> {
   void on_each_device(const OnDevice& work);
   void flush_each(const OnDevice& flush);
   void kill_busy_frames();
-  void discard_on(const NfsMount& mount, bool awaits_programs);
+  bool discard_on(const std::shared_ptr<const NfsMount>& owed, bool awaits_programs);
   void tell_bystanders(std::uint64_t device, int signal, bool are_all_asked);
   bool have_programs_ended();
 

@@ -26,9 +26,19 @@ bool enter(const std::shared_ptr<const os::Fd>& space) {
 std::string link_to(const os::Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
 
 // Without root there is no copy, and no gate either, so the mount can be opened when it is needed.
-os::Fd open_top_of_copy(const mounts::Mount& mount) {
-  const os::Fd copy(
-      open_tree(AT_FDCWD, mount.path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_NO_AUTOMOUNT));
+os::Fd copy_of(int start, const std::string& path, std::uint64_t device) {
+  os::Fd copy(
+      open_tree(start, path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_NO_AUTOMOUNT | AT_EMPTY_PATH));
+  struct statx found {};
+  if (!copy || statx(copy.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &found) != 0 ||
+      makedev(found.stx_dev_major, found.stx_dev_minor) != device)
+    return {};
+  mount_attr apart{.propagation = MS_PRIVATE};
+  mount_setattr(copy.get(), "", AT_EMPTY_PATH, &apart, sizeof apart);
+  return copy;
+}
+
+os::Fd open_top_of(const os::Fd& copy, const mounts::Mount& mount) {
   struct stat status {};
   if (!copy) return {};
   OrErrno<os::Fd> top = os::open_folder_on(mount.device, link_to(copy));
@@ -45,11 +55,26 @@ os::Mounts mounts_in(const std::shared_ptr<const os::Fd>& space) {
   return on_thread(read).get().value_or(os::Mounts());
 }
 
+// The last to let go of a file system may be kept waiting.
+void replace(NfsMounts& known, NfsMounts present) {
+  if (present != known)
+    on_thread([gone = std::exchange(known, std::move(present))]() mutable { gone.clear(); });
+}
+
 }  // namespace
 
 NfsMount::NfsMount(mounts::Mount mount, std::shared_ptr<const os::Fd> space)
-    : mount_(std::move(mount)), space_(std::move(space)), top_(on_thread([mount = mount_, space = space_] {
-        return enter(space) ? open_top_of_copy(mount) : os::Fd();
+    : mount_(std::move(mount)),
+      space_(std::move(space)),
+      top_(on_thread([mount = mount_, space = space_, copy = copy_] {
+        if (!enter(space)) return os::Fd();
+        os::Fd tree = copy_of(AT_FDCWD, mount.path, mount.device);
+        const os::Fd same(fcntl(tree.get(), F_DUPFD_CLOEXEC, 0));
+        {
+          const std::scoped_lock lock(copy->mutex);
+          copy->tree = std::move(tree);
+        }
+        return open_top_of(same, mount);
       })) {}
 
 bool NfsMount::is_ours() const {
@@ -69,25 +94,28 @@ void NfsMount::flush() const {
 }
 
 void NfsMount::await_server() const {
+  if (is_open()) return os::await_server(top_.get());
   if (enter(space_)) os::await_server(os::Fd(open(mount_.path.c_str(), O_PATH | O_CLOEXEC)));
 }
 
-// The descriptor keeps the mount busy, so a forced unmount only fails its requests.
+// Only a mount in the caller's namespace can be forced, so the thread takes one of its own, which goes with
+// it. The descriptor keeps the mount busy, so a forced unmount only fails its requests.
 std::function<void()> NfsMount::prepare_to_fail_requests() const {
-  const auto top =
-      std::make_shared<os::Fd>(enter(space_) ? open(mount_.path.c_str(), O_PATH | O_CLOEXEC) : -1);
-  struct statx found {};
-  if (statx(top->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &found) != 0 ||
-      makedev(found.stx_dev_major, found.stx_dev_minor) != mount_.device)
-    return [] {};
+  const std::scoped_lock lock(copy_->mutex);
+  if (!copy_->tree || unshare(CLONE_NEWNS) != 0 ||
+      ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
+      move_mount(copy_->tree.get(), "", AT_FDCWD, "/", MOVE_MOUNT_F_EMPTY_PATH) != 0)
+    return nullptr;
+  const auto top = std::make_shared<os::Fd>(std::move(copy_->tree));
+  copy_->tree = copy_of(top->get(), "", mount_.device);
   return [top] { umount2(link_to(*top).c_str(), MNT_FORCE); };
 }
 
-void review_nfs_mounts(NfsMounts& known, const std::shared_ptr<const os::Fd>& farm_tmp) {
+Devices review_nfs_mounts(NfsMounts& known, const std::shared_ptr<const os::Fd>& farm_tmp) {
   NfsMounts present;
   for (const auto& space : std::set{std::shared_ptr<const os::Fd>(), farm_tmp}) {
     const os::Mounts all = mounts_in(space);
-    if (all.empty()) return;
+    if (all.empty()) return {};
     for (const mounts::Mount& mount : all) {
       if (!mounts::nfs_port(mount) || present.contains(mount.device) ||
           mounts::mount_holding(mount.path, all) != &mount)
@@ -97,8 +125,18 @@ void review_nfs_mounts(NfsMounts& known, const std::shared_ptr<const os::Fd>& fa
       present[mount.device] = is_known ? last->second : std::make_shared<const NfsMount>(mount, space);
     }
   }
-  // The last to let go of a file system may be kept waiting.
-  if (present != known) on_thread([gone = std::exchange(known, present)]() mutable { gone.clear(); });
+  Devices out_of_reach;
+  for (const auto& [device, mount] : known) {
+    if (present.try_emplace(device, mount).second) out_of_reach.insert(device);
+  }
+  replace(known, std::move(present));
+  return out_of_reach;
+}
+
+void forget_nfs_mounts(NfsMounts& known, const Devices& devices) {
+  NfsMounts rest = known;
+  for (const std::uint64_t device : devices) rest.erase(device);
+  replace(known, std::move(rest));
 }
 
 Devices devices_of(const NfsMounts& mounts) {

@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <set>
 
 #include "os/mountinfo.h"
@@ -27,21 +28,30 @@ class NfsMount {
   // These may wait, and each needs a thread of its own, which it may take into that namespace.
   void flush() const;
   void await_server() const;
-  // Gives what fails all the requests under way, each time that it is called.
+  // Gives what fails all the requests under way, each time that it is called, or null if nothing can.
   std::function<void()> prepare_to_fail_requests() const;
 
  private:
   mounts::Mount mount_;
   std::shared_ptr<const os::Fd> space_;
-  // Opening it asks the server, and so is done beforehand. It is on a copy, which keeps no mount busy.
-  std::shared_future<os::Fd> top_;
+  // A copy of the mount, which keeps no mount busy and needs no path. The path may lead through a file
+  // server, or to another mount by now.
+  struct Copy {
+    std::mutex mutex;
+    os::Fd tree;  // It is in no namespace.
+  };
+  std::shared_ptr<Copy> copy_ = std::make_shared<Copy>();
+  std::shared_future<os::Fd> top_;  // On a copy. Opening it asks the server, and so is done beforehand.
 };
 
 // By device. Several mounts may show one file system.
 using NfsMounts = std::map<std::uint64_t, std::shared_ptr<const NfsMount>>;
 
-// Brings `known` up to date with our own mounts, and those of `farm_tmp` if that is a mount namespace.
-void review_nfs_mounts(NfsMounts& known, const std::shared_ptr<const os::Fd>& farm_tmp);
+// Brings `known` up to date with our own mounts, and those of `farm_tmp` if that is a mount namespace. Gives
+// those that no path leads to any more, as after `umount -l`. They stay in `known`, since programs may still
+// write there.
+Devices review_nfs_mounts(NfsMounts& known, const std::shared_ptr<const os::Fd>& farm_tmp);
+void forget_nfs_mounts(NfsMounts& known, const Devices& devices);
 Devices devices_of(const NfsMounts& mounts);
 Ports ports_of(const NfsMounts& mounts);
 

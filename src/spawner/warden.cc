@@ -38,6 +38,15 @@ std::future<void> say(std::string line) {
   return on_thread([line = std::move(line)] { fmt::print(stderr, "vpd: {}\n", line); });
 }
 
+Devices find_unheld(const std::vector<pid_t>& ancestors, Devices devices) {
+  for (const pid_t ancestor : ancestors) {
+    for (const pid_t process : family_of(ancestor)) {
+      for (const std::uint64_t held : devices_held_by(process, devices)) devices.erase(held);
+    }
+  }
+  return devices;
+}
+
 void tell_daemon(const WardensNews& news) { os::send_parcel(daemons_fd, {encode(news)}); }
 
 class RealMachine final : public Warden::Machine {
@@ -46,7 +55,7 @@ class RealMachine final : public Warden::Machine {
       : doors_(appointment.keepers), gate_(appointment.gate) {}
 
   void serve(bool has_life_ended) {
-    review_nfs_mounts(mounts_, farm_tmp_);
+    review_mounts();
     using enum Warden::Legacy;
     is_gate_set_ = gate_.exists();
     const Warden::Legacy legacy = has_life_ended ? gate_of_ended_life : gate_of_this_life;
@@ -72,7 +81,7 @@ class RealMachine final : public Warden::Machine {
     const auto order = decode<WardensOrder>(parcel.bytes);
     if (!parcel.descriptors.empty())
       farm_tmp_ = std::make_shared<os::Fd>(std::move(parcel.descriptors.front()));
-    review_nfs_mounts(mounts_, farm_tmp_);
+    review_mounts();
     is_daemon_gone_ = !order;
     if (!order) return warden.on_daemon_gone(boot_time());
     if (const auto* claims = std::get_if<Claims>(&*order))
@@ -85,6 +94,22 @@ class RealMachine final : public Warden::Machine {
     if (renewal == nullptr) return;
     has_agents_ = renewal->has_agents;
     warden.on_lease(Instant(renewal->lease_end), boot_time());
+  }
+
+  // One that has been detached or covered is forgotten once two searches have found no program to hold it.
+  // A single search could miss a descriptor that passes to a new child.
+  void review_mounts() {
+    const Devices out_of_reach = review_nfs_mounts(mounts_, farm_tmp_);
+    if (search_.valid() && !is_ready(search_)) return;
+    Devices unheld = search_.valid() && debts_ == nullptr ? search_.get() : Devices();
+    std::erase_if(unheld, [&](std::uint64_t device) { return !out_of_reach.contains(device); });
+    forget_nfs_mounts(mounts_, unheld);
+    search_ = {};
+    if (out_of_reach.size() == unheld.size()) return;
+    std::vector<pid_t> ancestors = keepers_in(doors_);
+    std::ranges::copy(spawners(), std::back_inserter(ancestors));
+    search_ = on_thread(
+        [ancestors, out_of_reach] { return find_unheld(ancestors, find_unheld(ancestors, out_of_reach)); });
   }
 
   // They are no longer the daemon's children once it has died.
@@ -181,7 +206,7 @@ class RealMachine final : public Warden::Machine {
       std::erase_if(mounts_, [](const auto& entry) { return !entry.second->is_open(); });  // To try again.
     }
     if (!task_.valid()) forget_debts();
-    review_nfs_mounts(mounts_, farm_tmp_);
+    review_mounts();
     for (; answers_owed_ > 0; --answers_owed_) tell_daemon(std::exchange(news, {}));
   }
 
@@ -194,6 +219,7 @@ class RealMachine final : public Warden::Machine {
   NfsMounts mounts_;
   std::vector<pid_t> spawners_;
   std::shared_ptr<Debts> debts_;  // Since the programs last ran.
+  std::future<Devices> search_;   // For the mounts that can be forgotten.
   std::future<bool> task_;
   std::future<void> last_words_;
   int answers_owed_ = 1;

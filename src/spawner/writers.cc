@@ -104,6 +104,21 @@ std::vector<HeldFile> mapped_files_of(pid_t process, const Devices& devices) {
   return files;
 }
 
+Devices devices_held_by(pid_t process, const Devices& devices) {
+  std::vector<std::string> links{fmt::format("/proc/{}/cwd", process), fmt::format("/proc/{}/root", process)};
+  for (const int fd : numbers_in(fmt::format("/proc/{}/fd", process)))
+    links.push_back(fmt::format("/proc/{}/fd/{}", process, fd));
+  Devices held;
+  for (const std::string& link : links) {
+    struct statx found {};
+    if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, 0, &found) != 0) continue;
+    const std::uint64_t device = makedev(found.stx_dev_major, found.stx_dev_minor);
+    if (devices.contains(device)) held.insert(device);
+  }
+  for (const HeldFile& file : mapped_files_of(process, devices)) held.insert(file.device);
+  return is_closing_nfs_file(process) ? devices : held;
+}
+
 bool is_at_rest(pid_t process) {
   return std::ranges::all_of(threads_of(process), std::bind_front(is_thread_at_rest, process));
 }

@@ -25,6 +25,8 @@ struct HeldFile {
 // Only regular files, on those devices.
 std::vector<HeldFile> open_files_of(pid_t process, const Devices& devices);
 std::vector<HeldFile> mapped_files_of(pid_t process, const Devices& devices);
+// Those of `devices` on which it has any file or folder, and so could yet write.
+Devices devices_held_by(pid_t process, const Devices& devices);
 
 // Whether every thread is stopped, or will be as soon as it leaves a call that changes no file.
 bool is_at_rest(pid_t process);

@@ -244,11 +244,17 @@ void Kernel::pledge(Vproc& resident, std::string pledge, const std::vector<std::
   undertaking.charge_to(resident.memory());
 }
 
-void Kernel::name_outputs(Vproc& runner, std::vector<std::uint64_t> digests) {
+void Kernel::name_outputs(Vproc& runner, std::vector<std::uint64_t> digests, bool may_be_overlapped) {
   Undertaking& undertaking = *static_cast<Resident&>(runner).undertaking();
   if (undertaking.shares.size() != 1 || undertaking.pledges.size() != 1) return;
   undertaking.outputs = std::move(digests);
+  undertaking.may_be_overlapped = may_be_overlapped;
   undertaking.charge_to(runner.memory());
+}
+
+std::span<const std::uint64_t> Kernel::outputs_of(const Vproc& resident) {
+  const Undertaking* undertaking = static_cast<const Resident&>(resident).undertaking();
+  return undertaking != nullptr ? undertaking->outputs : std::span<const std::uint64_t>();
 }
 
 void Kernel::note_input(Vproc& resident, std::uint64_t pipe) {

@@ -283,7 +283,8 @@ class Kernel {
   static void pledge(Vproc& resident, std::string pledge, const std::vector<std::uint64_t>& outside_pipes,
                      bool replaces_earlier);
   // After that. Of needs inside each other, only the outermost's count.
-  static void name_outputs(Vproc& runner, std::vector<std::uint64_t> digests);
+  static void name_outputs(Vproc& runner, std::vector<std::uint64_t> digests, bool may_be_overlapped);
+  static std::span<const std::uint64_t> outputs_of(const Vproc& resident);
   // It has read from that pipe, or with 0 from a stream that no undertaking can call its own.
   static void note_input(Vproc& resident, std::uint64_t pipe);
   // It has made a FIFO, or opens one to read. One that its undertaking has not made is input from outside.

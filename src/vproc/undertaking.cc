@@ -58,7 +58,10 @@ void Undertaking::note_fifo(std::string_view path, bool is_made) {
 Undertaking Undertaking::fork(Pid child) {
   const std::string name = encode(child);
   const std::uint64_t ticket = XXH3_64bits(name.data(), name.size());
-  Undertaking childs{.outside_pipes = outside_pipes, .own_fifos = own_fifos, .outputs = outputs};
+  Undertaking childs{.outside_pipes = outside_pipes,
+                     .own_fifos = own_fifos,
+                     .outputs = outputs,
+                     .may_be_overlapped = may_be_overlapped};
   for (Share& share : shares) {
     share.tickets ^= ticket;
     childs.shares.push_back({share.runner, ticket});

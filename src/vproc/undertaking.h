@@ -39,8 +39,8 @@ struct Undertaking {
   std::vector<Share> shares;  // One for each such need around the process, the outermost first.
   std::vector<std::uint64_t> outside_pipes;  // That those needs were given to read, by Streams::pipe_number.
   std::set<std::uint64_t> own_fifos;         // Digests of the paths of those that it knows them to have made.
-  // Digests of the outermost need's outputs, if its job's next attempt may begin beside it.
-  std::vector<std::uint64_t> outputs;
+  std::vector<std::uint64_t> outputs;        // Digests of the outermost need's.
+  bool may_be_overlapped = false;            // Its job's next attempt may begin beside it.
   // These two cover the processes whose heir it is. The first says that one has had a signal from outside the
   // undertaking or was killed by the layer: a renderer may answer that by saving half a picture and exiting
   // with 0.

@@ -384,6 +384,7 @@ bool StandIn::finish() {
   remove_tape();
   if (agent_ == nullptr) return true;
   announce_leaving();
+  if (state_.order != Order::finish && services_->hooks.ending) services_->hooks.ending(*self_);
   state_.order = Order::finish;
   state_.ios = ios_->abandon();
   send_state();

@@ -58,7 +58,8 @@ ProcessRow Rows::of(const Resident& process) const {
     if (!is_held) row.need = process.pproc->queued_need();
   }
   row.is_beside_output = holds_output(hooks_, process);
-  if (const Undertaking* part = process.undertaking(); part != nullptr && !part->outputs.empty())
+  if (const Undertaking* part = process.undertaking();
+      part != nullptr && part->may_be_overlapped && !part->outputs.empty())
     row.outputs = part->outputs;
   return row;
 }

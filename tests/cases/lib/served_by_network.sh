@@ -25,7 +25,9 @@ has_gate() { on "$1" nft list tables | grep -q vproc; }
 lacks_gate() { ! has_gate "$1"; }
 
 # server/render writes 1.exr. As with OpenEXR and QuickTime, a table at the start is filled in last. A first attempt stops half way.
+# The file is there, and empty, so that it is never set aside: only the fence and the waits keep it whole.
 write_renderer() {
+	install -m 666 /dev/null server/1.exr
 	install /dev/stdin server/render <<-'END'
 		#!/usr/bin/python3
 		import os, time
