@@ -84,8 +84,7 @@ Answer<void> give_orders(client::Client& cluster, const Chosen& chosen, NeedOrde
   std::size_t unanswered = 0, failures = 0;
   for (const ShotNeed& need : chosen.needs) {
     const bool is_lost = need.is_earlier && need.state == queued && need.process == Pid();
-    const bool may_have_work =
-        has_begun(need) || (chosen.follows_attempt && !is_lost && !need.last.output.empty());
+    const bool may_have_work = has_begun(need) || (chosen.follows_attempt && !is_lost);
     if (need.is_over() || (need.state == queued && !is_skip && !may_have_work)) continue;
     const auto answered = [&, name = need.name()](const Answer<client::Done>& answer) {
       --unanswered;
@@ -145,9 +144,13 @@ Answer<std::vector<Redo>> redos_for_word(const Shot& shot, const std::string& wo
   if (is_garbled(word)) return client::failure(Error::refused, "a name that is not UTF-8 cannot be redone");
   const frames::NamePattern pattern(word);
   std::vector<Redo> redos = frames::redos_for(pattern);
+  const auto is_of_its_frames = [&](const ShotNeed* need) {
+    return frames::NameParts::of(need->last.name).layer == pattern.layer();
+  };
   for (const ShotNeed* need : *meant) {
     if (need->is_alone_meant_by(word)) return redo_of_one(shot, *need);
     if (pattern.frames().empty() || frames::NameParts::of(need->last.name).layer != word) continue;
+    if (std::ranges::none_of(*meant, is_of_its_frames)) redos.clear();
     redos.push_back(frames::redo_of_layer(word));  // Such as "v1.2".
     break;
   }

@@ -11,6 +11,7 @@
 #include "client/limits.h"
 #include "daemon/need_program.h"
 #include "daemon/ticket_jobs.h"
+#include "frames/redos.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
 #include "link/restores.h"
@@ -739,6 +740,9 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   auto job = create(*plan, /*is_from_afar=*/false, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->account_seen_on = standing.account_seen_on;
+  std::set<std::string> due_redos =
+      ended.is_being_resumed() ? frames::layers_of(ended.redos) : ended.unmet_redos();
+  if (!due_redos.empty()) job->due_redos = std::move(due_redos);
   job->notices.add({.text = describe_rerun(ended, request.attempt), .forbids_success = false});
   if (ended.is_being_resumed() && ended.resumer.value_or(ended.uid) != ended.uid)
     job->notices.add(notice_of_operator(*ended.resumer, "resumed the job"));

@@ -6,6 +6,7 @@
 #include "daemon/job_start.h"
 #include "daemon/listing_queue.h"
 #include "daemon/present_rights.h"
+#include "jobs/met_redos.h"
 #include "jobs/prerequisites.h"
 #include "jobs/progress_collector.h"
 #include "jobs/progress_reporter.h"
@@ -36,6 +37,7 @@ class JobService {
   progress::Collector& collector() { return collector_; }
   Stalls& stalls() { return stalls_; }
   Reruns& reruns() { return reruns_; }
+  MetRedos& met_redos() { return met_redos_; }
   Gate& gate() { return gate_; }
   Prerequisites& prerequisites() { return prerequisites_; }
 
@@ -132,6 +134,7 @@ class JobService {
   Stalls stalls_;
   AttachedClients clients_;
   SendOff send_off_;
+  MetRedos met_redos_{node_.kernel(), ledger_};
   Gate gate_;
   Prerequisites prerequisites_{node_.timers(), node_.kernel(), ledger_, gate_};
   PresentRights rights_{node_.roster(), node_.timers(), node_.post(), ledger_};

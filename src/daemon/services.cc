@@ -80,6 +80,10 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                   [this](Vproc& first, std::string_view directory, std::string_view script_copy) {
                     return clients_.jobs().prerequisites().poll(first, directory, script_copy);
                   },
+              .note_redo =
+                  [this](const Vproc& need, std::string_view layer) {
+                    return clients_.jobs().met_redos().note(need, layer);
+                  },
               .survivors = &survivors_,
               .may_be_written_late = std::bind_front(&KilledWrites::may_spoil, &killed_writes_)}),
       pen_(loop, std::bind_front(&Node::submit, &node_), config.history, config.history_key,

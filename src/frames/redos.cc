@@ -33,7 +33,7 @@ Redo redo_of_layer(std::string_view layer) {
 }
 
 std::vector<Redo> redos_for(const NamePattern& word) {
-  if (word.frames().empty()) return {redo_of_need(word.word(), ""), redo_of_layer(word.word())};
+  if (word.frames().empty()) return {{.name = word.word()}, redo_of_layer(word.word())};
   std::vector<Redo> runs;
   for (const FrameNumber frame : word.frames()) {
     if (!runs.empty() && runs.back().first == runs.back().last) runs.back().step = frame - runs.back().last;
@@ -42,6 +42,16 @@ std::vector<Redo> redos_for(const NamePattern& word) {
     runs.back().last = frame;
   }
   return runs;
+}
+
+std::string_view layer_of(const Redo& redo) {
+  return std::string_view(redo.name).substr(0, redo.name.size() - (redo.name.ends_with('.') ? 1 : 0));
+}
+
+std::set<std::string> layers_of(const std::vector<Redo>& redos) {
+  std::set<std::string> layers;
+  for (const Redo& redo : redos) layers.emplace(layer_of(redo));
+  return layers;
 }
 
 std::string redos_of(const RedoneNeed& need, const std::vector<Redo>& all) {

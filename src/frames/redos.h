@@ -3,6 +3,8 @@
 // Redos are kept as they were typed, so they reach needs that no attempt has come to yet.
 #pragma once
 
+#include <set>
+
 #include "frames/names.h"
 #include "vproc/types.h"
 
@@ -11,6 +13,8 @@ namespace vproc::frames {
 std::vector<Redo> redos_for(const NamePattern& word);
 Redo redo_of_layer(std::string_view layer);
 Redo redo_of_need(std::string_view name, std::string output);
+std::set<std::string> layers_of(const std::vector<Redo>& redos);
+std::string_view layer_of(const Redo& redo);
 
 struct RedoneNeed {
   std::string_view name;

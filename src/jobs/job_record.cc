@@ -1,6 +1,6 @@
 #include "jobs/job_record.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -79,6 +79,20 @@ void JobRecord::call_off_rerun() {
   if (is_being_resumed()) ++resumes;
 }
 
+std::set<std::string> JobRecord::unmet_redos() const {
+  std::set<std::string> unmet = due_redos.or_blank();
+  for (const std::string& layer : met_redos.or_blank()) unmet.erase(layer);
+  return unmet;
+}
+
+void JobRecord::conclude() {
+  const std::set<std::string> unmet = unmet_redos();
+  if (unmet.empty() || exit_code() != 0) return;
+  notices.add({fmt::format(
+      "the script ran no need of {:.200}, which --redo names: under make, remove those targets too",
+      fmt::to_string(fmt::join(unmet, ", ")))});
+}
+
 void JobRecord::give_up_client() {
   call_off_rerun();
   is_client_given_up = true;
@@ -112,7 +126,9 @@ void JobRecord::merge(const JobRecord& other) {
     overlapped = other.overlapped;
     after = other.after;
     begun_by = other.begun_by;
+    due_redos = other.due_redos;
   }
+  for (const std::string& layer : other.met_redos.or_blank()) met_redos.ensure().insert(layer);
   ordinal = std::max(ordinal, other.ordinal);
   script_copy = std::max(script_copy, other.script_copy);
   barred_by = std::max(barred_by, other.barred_by);

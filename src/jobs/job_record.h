@@ -169,6 +169,9 @@ struct JobRecord {
   room::Revised<std::string> barred_by;  // What it waits for at the gate, or its next attempt does.
   ResultCheck result_check = ResultCheck::none;
   bool is_client_given_up = false;  // Since it ended. So its status may have been told as final.
+  // The layers that the latest `--redo` has named and no earlier attempt came to, and those that this one
+  // has.
+  Box<std::set<std::string>> due_redos, met_redos;
   ViewNumber asked_in =
       0;  // The view in which it was opened, or in which `vp resume` last asked for a successor.
   std::optional<std::uint32_t> resumers_stamp;  // The Job::ticket_stamp of that successor.
@@ -213,6 +216,8 @@ struct JobRecord {
   }
   void note_successor(JobId next);
   void call_off_rerun();
+  std::set<std::string> unmet_redos() const;
+  void conclude();        // As its end is stored, and so with all that the store has of it.
   void give_up_client();  // Of a job that `awaits_client`.
   void drop_secrets();    // The plan, the folder of receipts and the programs.
 

@@ -59,6 +59,9 @@ struct Wish {
   Box<std::string> skipped_as;  // NeedOrder::names, once it is to be skipped.
   Box<std::string> redone;      // As frames::redos_of gives it, unless that is empty.
   bool is_to_clear = false;     // It has been requeued, and has yet to remove its checkpoint.
+  bool is_afresh = false;       // Its next run follows a requeue, so its inner needs are to remove theirs.
+  bool has_noted_redo = false;
+  std::uint32_t folders_made = 0;  // For this run of a frame of `need --each`.
   bool has_sought_mark = false;  // Of a skip in an earlier attempt of its job.
   bool has_sought_note = false;  // Of a kept frame, likewise.
 

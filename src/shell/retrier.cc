@@ -76,6 +76,7 @@ void Retrier::hold() {
 }
 
 void Retrier::clear() {
+  wish_.is_afresh = true;
   if (!wish_.deed || checks_.remove_checkpoint(as_subject(), *wish_.deed)) raise(frames::Cleared{});
 }
 
@@ -388,6 +389,7 @@ void Retrier::start_attempt() {
             .dependence = wish_.dependence,
             .origin = wish_.origin,
             .redone = wish_.redone,
+            .is_afresh = wish_.is_afresh,
             .failed_on = wish_.failed_on};
   hand_over_frame(wish);
   const Result<Vproc*> forked = self_->fork(make_waiter(services_, {std::move(child), std::move(wish)}), {});
@@ -400,6 +402,7 @@ void Retrier::start_attempt() {
   if (wish_.terms.keeping) wish_.terms.keeping = Keeping{wish_.terms.keeping->patience};
   wish_.has_note = may_have_note();
   has_been_here_ = true;
+  wish_.is_afresh = false;
   Kernel::make_die_with_parent(started);
   raise(frames::Started{started.pid().number});
   if (holds_socket()) {

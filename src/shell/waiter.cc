@@ -221,6 +221,8 @@ std::unique_ptr<Pproc> make_need(Process& process, room::NeedOptions options, st
             .dependence = dependence_of(state, command.front(), is_own)};
   wish.awaits_survivor = !process.self.job().overlapped.empty();
   if (options.retries) wish.attempts.emplace(*options.retries, wish.terms.retry_on, wish.terms.holds);
+  const Tenancy* outer = Kernel::tenancy_of(process.self);
+  wish.is_to_clear = outer != nullptr && outer->is_afresh;
   if (!process.self.job().redos.empty()) note_redos(process.self, state, wish);
   if (!wish.files.outputs.empty()) {
     withhold_input(process, state);
@@ -232,7 +234,7 @@ std::unique_ptr<Pproc> make_need(Process& process, room::NeedOptions options, st
   if (earlier.runs != 0) {
     wish.origin = earlier.origin;
     wish.number = earlier.runs + 1;
-    wish.has_asked = wish.is_to_clear = true;
+    wish.has_asked = wish.is_to_clear = wish.is_afresh = true;
     wish.seniority = room::seniority_of(process.self);  // It goes before those that have yet to run.
   }
   return make_waiter(process.services, {std::move(state), std::move(wish)});
@@ -441,7 +443,7 @@ bool Waiter::is_held_up_by_late_writes() {
 }
 
 bool Waiter::is_to_do() {
-  if (is_held_up_by_survivor() || is_held_up_by_late_writes()) return false;
+  if (!has_noted_redo() || is_held_up_by_survivor() || is_held_up_by_late_writes()) return false;
   if (!wish_.deed || wish_.deed->is_to_do) return true;
   const std::optional<bool> is_done = checks_.is_done(as_subject(), *wish_.deed);
   if (!is_done) return false;
@@ -521,7 +523,7 @@ void Waiter::run() {
   if (!may_begin_here() || !settle_in() || !is_to_do() || !is_wanted() || !has_seen_to_earlier_frame() ||
       !may_ask_to_be_kept() || !has_compared_inputs())
     return;
-  if (has_room_here() && !has_cleared_checkpoint()) return;
+  if (has_room_here() && (!has_cleared_checkpoint() || !has_folders())) return;
   if (wish_.deed && has_room_here() && !checks_.prepare(as_subject(), *wish_.deed)) return;
   if (!has_stamped_kept_inputs() || !has_written_note() || !has_log_away()) return;
   std::set<std::string> avoided;

@@ -83,6 +83,8 @@ class Waiter : public Shell {
   bool may_have_mark() const;
   bool knows_mark();
   void end_as_skipped(std::string_view names);
+  bool has_noted_redo();
+  bool has_folders();
   void leave_orders_with_room();
   bool may_begin_here();
   bool has_room_here() const;
@@ -101,6 +103,7 @@ class Waiter : public Shell {
 
   room::Place place_;
   std::unique_ptr<Timer> cache_timer_;
+  std::unique_ptr<Io> folder_io_;  // Null but while it is in use.
   bool is_weighed_ = false, awaits_late_writes_ = false;
   Box<std::string> mark_;                // The path of the mark of its skip, whether or not there is one.
   Charge files_charge_;                  // For the names of -i and -o.

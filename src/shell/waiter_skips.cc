@@ -1,4 +1,4 @@
-// A Waiter's part in `vp skip` and `vp requeue`.
+// A Waiter's part in `vp skip`, `vp requeue` and `vp resume --redo`.
 #include "frames/redos.h"
 #include "shell/command_digest.h"
 #include "shell/run/process.h"
@@ -24,8 +24,8 @@ bool Waiter::take_order(const NeedOrder& order) {
 
 // An earlier attempt of its job may have left it a checkpoint, or may be doing so now.
 void Waiter::start_afresh() {
-  if (!wish_.deed || self_->job().attempt < 2) return;
-  wish_.is_to_clear = true;
+  if (self_->job().attempt < 2) return;
+  wish_.is_to_clear = wish_.is_afresh = true;
   checks_ = {};
   self_->wake();
 }
@@ -33,6 +33,35 @@ void Waiter::start_afresh() {
 bool Waiter::has_cleared_checkpoint() {
   if (wish_.is_to_clear && wish_.deed && !checks_.remove_checkpoint(as_subject(), *wish_.deed)) return false;
   wish_.is_to_clear = false;
+  return true;
+}
+
+bool Waiter::has_noted_redo() {
+  const auto& note = services_.options.note_redo;
+  if (!wish_.redone || wish_.has_noted_redo || wish_.is_attempt || !note) return true;
+  const Redo own = frames::redo_of_need(wish_.labels.or_blank().name, "");
+  const std::string_view layer = frames::layer_of(own);
+  const auto is_of_layer = [layer](const Redo& redo) { return frames::layer_of(redo) == layer; };
+  return wish_.has_noted_redo = std::ranges::none_of(self_->job().redos, is_of_layer) || note(*self_, layer);
+}
+
+// `need --each` has made them, but whoever mends a frame may remove its folder. If one cannot be made, the
+// command says so.
+bool Waiter::has_folders() {
+  if (wish_.number == 1 || !wish_.labels.or_blank().frames) return true;
+  const std::set<std::string> folders = frames::folders_of({.files = wish_.files, .labels = wish_.labels});
+  const Settings& settings = *state_.settings;
+  for (; wish_.folders_made < folders.size(); ++wish_.folders_made) {
+    const std::string& folder = *std::next(folders.begin(), wish_.folders_made);
+    if (folder_io_ == nullptr || !*folder_io_) {
+      const bool is_whole = folder.starts_with('/');
+      Io io = Io::stamp(
+          local::ProvideFolder{is_whole ? folder : settings.folder.path + '/' + folder, settings.umask});
+      folder_io_ = std::make_unique<Io>(is_whole ? std::move(io) : std::move(io).within(settings.folder));
+    }
+    if (!frames::poll_through_shortage(as_subject(), *folder_io_)) return false;
+    folder_io_.reset();
+  }
   return true;
 }
 
@@ -88,10 +117,11 @@ void Waiter::end_as_skipped(std::string_view names) {
 
 // For a need whose command is about to take its place.
 void Waiter::leave_orders_with_room() {
-  if (!mark_ && !wish_.redone) return;
+  if (!mark_ && !wish_.redone && !wish_.is_afresh) return;
   Tenancy tenancy = *Kernel::tenancy_of(*self_);
   if (mark_) tenancy.skip_mark = *mark_;
   tenancy.redone = wish_.redone;
+  tenancy.is_afresh |= wish_.is_afresh;
   Kernel::set_tenancy(*self_, std::move(tenancy));
 }
 

@@ -120,6 +120,7 @@ struct Tenancy {
   std::vector<std::string> unlike_machines;  // That it has left, as they differ from its job's lost model.
   bool has_local_tmp = false;                // By `need --local-tmp`, which ties the need to its node.
   Box<std::string> redone;                   // Of the needs around it: see frames/redos.h.
+  bool is_afresh = false;                    // A need around it has just been requeued.
   bool is_dismissed = false;                 // Its parent has told it to end. Not inherited.
   // These are set only in the process that asked, and are not inherited.
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.

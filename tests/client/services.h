@@ -38,6 +38,10 @@ struct Services {
               {.may_begin =
                    [this](Vproc& first, std::string_view folder, std::string_view script_copy) {
                      return clients.jobs().prerequisites().poll(first, folder, script_copy);
+                   },
+               .note_redo =
+                   [this](const Vproc& need, std::string_view layer) {
+                     return clients.jobs().met_redos().note(need, layer);
                    }}),
         scratch(node.roster(), node.timers(), node.post(), kernel, ledger, no_files(), "", 0),
         book(outside, node.timers()),

@@ -230,6 +230,7 @@ void Archive::write() {
     if (const auto found = record_table_.entries().find(job); found != record_table_.entries().end()) {
       JobRecord& record = stored.records.emplace_back(found->second.record());
       if (record.is_opened() && !found->second.stored.is_opened()) record.ordinal = ++ordinal;
+      if (record.ended && !found->second.stored.ended) record.conclude();
       write.value = encode_stored_record(record);
       bytes += write.value->size();
     } else {

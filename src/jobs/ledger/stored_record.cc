@@ -126,6 +126,8 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{213, &JobRecord::barred_by},
     Field{214, &JobRecord::result_check},
     Field{215, &JobRecord::is_client_given_up},
+    Field{216, &JobRecord::due_redos},
+    Field{217, &JobRecord::met_redos},
     Field{220, &JobRecord::asked_in},
     Field{221, &JobRecord::resumers_stamp},
     Field{222, &JobRecord::recalled_code},

@@ -133,6 +133,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
         tenancy.hold,   tenancy.counted, tenancy.loans,    tenancy.asker,        tenancy.tags,
         tenancy.leases, tenancy.session, tenancy.is_stray, tenancy.is_abandoned, tenancy.unlike_machines};
     child.extras->tenancy->redone = tenancy.redone;
+    child.extras->tenancy->is_afresh = tenancy.is_afresh;
     hooks_.room->on_entered(child);
   } else if (options.place) {
     newborns_.add(child, caller, options);
