@@ -188,13 +188,13 @@ class Night {
     check_end(index, last);
     ModelJob& job = jobs_[index];
     put("/look", fmt::format("{}\n", ++look_));
-    const frames::NamePattern word(random().one_of({"none", "none", "f", "f.2", "f.1-3", "f.1-9x3"}));
+    const frames::NamePattern word(random().one_of({"", "", "f", "f.2", "f.1-3", "f.1-9x3"}));
     for (auto& [key, frame] : job.frames) {
       if (word.matches(fmt::format("f.{}", key.second))) frame = {.least_look = look_};
     }
+    const std::vector<Redo> redos = word.word().empty() ? std::vector<Redo>() : frames::redos_for(word);
     note_request(index);
-    expect(call<JobId>(RunJobAgain{last.id, frames::redos_for(word)}).has_value(), index,
-           "cannot be resumed");
+    expect(call<JobId>(RunJobAgain{last.id, redos}).has_value(), index, "cannot be resumed");
     edit(index);
   }
 

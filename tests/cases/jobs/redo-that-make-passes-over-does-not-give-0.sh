@@ -9,7 +9,7 @@ echo new >look
 if ! control; then
 	vp resume shot --redo beauty.1 >/dev/null
 	try shot 20 vp wait shot
-	[[ $status = 1 && $seen = *'no need of beauty'* ]] || fail "the picture is $(cat picture), and $seen"
+	[ "$status" = 1 ] && grep -q 'no need of beauty' shot.err || fail "the picture is $(cat picture), and $seen"
 fi
 rm picture
 vp resume shot --redo beauty.1 >/dev/null
