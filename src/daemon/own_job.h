@@ -24,7 +24,7 @@ bool resumes(const Request& request, const std::optional<std::pair<JobId, std::u
 template <class Request>
 bool keeps_to_own_job(const Request& request, std::optional<JobId> own) {
   using namespace client;
-  if constexpr (is_one_of<Request, InterruptJob, ExplainJob, FindWriter, WaitJob>) {
+  if constexpr (is_one_of<Request, InterruptJob, ExplainJob, FindWriter, WaitJob, ReportResult>) {
     return own && request.job.number == own->number;
   } else if constexpr (is_one_of<Request, SendSignal>) {
     // A terminal's keys go to its foreground group. Whose group that is, the handler must find out.
