@@ -1,5 +1,6 @@
 """The calls, each of which runs vp once."""
 import datetime
+import fcntl
 import json
 import os
 import re
@@ -29,6 +30,23 @@ def _repeated(option: str, values: Union[JobName, Sequence[JobName]]) -> list:
 def _launch(command: Command, needs: Sequence[str], allow_loss: bool, **options) -> list:
     return [*_options(**options), *(["--allow-loss"] if allow_loss else []), *(word for need in needs for word in ("--need", need)),
             *(["-c", command] if isinstance(command, str) else ["--", *command])]
+
+
+def _with_links(cwd: Union[str, bytes, os.PathLike, None]) -> str:
+    """The PWD that `cd` would set. Other machines may know the directory only by those links. vp ignores a wrong one."""
+    path = os.fsdecode(cwd or ".")
+    if os.path.isabs(path):
+        return os.path.normpath(path)
+    return os.path.normpath(os.path.join(os.environ.get("PWD", "."), path))
+
+
+def _status_pipe() -> tuple[int, int]:
+    """A Python built for an old glibc has no memfd_create. If stdin and stdout are closed, a new pipe has their numbers."""
+    heard, told = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+    try:
+        return heard, fcntl.fcntl(told, fcntl.F_DUPFD_CLOEXEC, 3)
+    finally:
+        os.close(told)
 
 
 def _await_grace(vp: subprocess.Popen, grace: float) -> None:
@@ -214,10 +232,12 @@ class Cluster:
               env: Optional[Mapping[str, str]] = None, **options) -> subprocess.CompletedProcess:
         """The streams are decoded here, since subprocess would also change their line endings."""
         words = [word if isinstance(word, bytes) else str(word) for word in words]
-        farm = {name: os.environ[name] for name in ("VP_CLUSTER", "VP_NODE", "VP_TICKET") if name in os.environ}
+        farm = {name: os.environ[name] for name in ("VP_CLUSTER", "VP_NODE", "VP_TICKET", "VP_FARM") if name in os.environ}
         variables = {**(os.environ if env is None else {**farm, **env}), **self._variables}
+        if env is not None or options.get("cwd") is not None:
+            variables["PWD"] = _with_links(options.get("cwd"))
         program = self._vp if env is None else shutil.which(self._vp) or self._vp  # By our PATH, and not the job's.
-        heard_fd, told_fd = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)  # A Python built for an old glibc has no memfd_create.
+        heard_fd, told_fd = _status_pipe()
         with open(heard_fd, "rb", buffering=0) as heard, open(told_fd, "wb") as told, \
                 subprocess.Popen([program, *words], env={**variables, "VP_STATUS_FD": str(told.fileno())},
                                  stdin=subprocess.PIPE if input else subprocess.DEVNULL, pass_fds=[told.fileno()],
