@@ -23,7 +23,7 @@ using Json = nlohmann::ordered_json;
 struct Field {
   std::string_view name;
   std::variant<std::string Frame::*, std::uint64_t Frame::*, std::optional<std::uint64_t> Frame::*,
-               double Frame::*, bool Frame::*>
+               double Frame::*, bool Frame::*, FrameState Frame::*>
       member;
 };
 
@@ -42,6 +42,14 @@ constexpr auto fields = std::to_array<Field>({
 // clang-format on
 constexpr std::size_t optional_fields = 7;  // The last. A line has them only if they are set.
 
+// A line has these only for what is not UTF-8. Each follows the field that it replaces.
+struct SpeltInHex {
+  std::string_view name;
+  std::string Frame::*member;
+};
+constexpr auto spelt_in_hex =
+    std::to_array<SpeltInHex>({{"log_hex", &Frame::log}, {"name_hex", &Frame::name}});
+
 // Fills a Frame as the line is scanned, which is several times quicker than to build a tree. It skips the
 // fields that it does not know.
 class Filler {
@@ -49,7 +57,8 @@ class Filler {
   Frame frame;
 
   bool key(const std::string& name) {
-    is_at_log_hex_ = name == "log_hex" && depth_ == 1;
+    const auto* const spelt = std::ranges::find(spelt_in_hex, name, &SpeltInHex::name);
+    in_hex_ = spelt != spelt_in_hex.end() && depth_ == 1 ? spelt->member : nullptr;
     const Field* next = field_ != fields.end() ? field_ + 1 : fields.begin();
     field_ =
         next != fields.end() && next->name == name ? next : std::ranges::find(fields, name, &Field::name);
@@ -64,8 +73,10 @@ class Filler {
   bool number_integer(std::int64_t /*value*/) { return is_skipping(); }
   bool number_float(double value, const std::string& /*text*/) { return set<double>(value); }
   bool string(const std::string& value) {
-    if (is_at_log_hex_) frame.log = absl::HexStringToBytes(value);
-    return set<std::string>(value);
+    if (in_hex_ != nullptr) frame.*in_hex_ = absl::HexStringToBytes(value);
+    if (set<std::string>(value)) return true;
+    const std::optional<FrameState> state = frame_state_named(value);
+    return state && set(*state);
   }
   bool binary(const Json::binary_t& /*value*/) { return is_skipping(); }
   bool start_object(std::size_t /*size*/) { return ++depth_ > 0; }
@@ -89,18 +100,25 @@ class Filler {
 
   const Field* field_ = fields.end();
   int depth_ = 0;
-  bool is_at_log_hex_ = false;  // It follows `log`, and replaces that.
+  std::string Frame::*in_hex_ = nullptr;
 };
 
-std::string_view state_of(const Attempt& attempt) {
+FrameState state_of(const Attempt& attempt) {
+  using enum FrameState;
   if (attempt.kind != Attempt::Kind::attempt)
-    return attempt.kind == Attempt::Kind::enrolled ? "enrolled" : "reused";
-  if (attempt.is_skipped && attempt.status == Status::exited(0)) return "skipped";
-  if (attempt.status) return attempt.status == Status::exited(0) ? "done" : "failed";
-  return attempt.started && !attempt.is_away ? "running" : "queued";
+    return attempt.kind == Attempt::Kind::enrolled ? enrolled : reused;
+  if (attempt.is_skipped && attempt.status == Status::exited(0)) return skipped;
+  if (attempt.status) return attempt.status == Status::exited(0) ? done : failed;
+  return attempt.started && !attempt.is_away ? running : queued;
 }
 
 }  // namespace
+
+std::optional<FrameState> frame_state_named(std::string_view name) {
+  const auto* const found = std::ranges::find(frame_state_names, name);
+  if (found == frame_state_names.end()) return std::nullopt;
+  return static_cast<FrameState>(found - frame_state_names.begin());
+}
 
 Frame Frame::of(const history::JobFacts& job, std::string_view user, const Attempt& attempt) {
   const NeedFacts& need = attempt.need;
@@ -111,7 +129,7 @@ Frame Frame::of(const history::JobFacts& job, std::string_view user, const Attem
               .pid = attempt.pid,
               .name = need.name,
               .attempt = need.attempt,
-              .state = std::string(state_of(attempt)),
+              .state = state_of(attempt),
               .machine = attempt.machine,
               .queued = text_of(need.queued),
               .started = attempt.started ? text_of(*attempt.started) : "",
@@ -154,6 +172,7 @@ std::string Frame::line() const {
         if (!text.empty()) append_json_string(line, text);
       },
       [&](const std::optional<std::uint64_t>& number) { line += number ? fmt::to_string(*number) : "null"; },
+      [&](FrameState value) { append_json_string(line, name_of(value)); },
       [&](bool flag) { line += flag ? "true" : "false"; },
       [&](const auto& value) { line += fmt::to_string(value); }};
   const auto append_field = [&](const Field& field) {
@@ -166,14 +185,16 @@ std::string Frame::line() const {
     if (std::visit([&](auto member) { return this->*member != blank.*member; }, field.member))
       append_field(field);
   }
-  if (const std::string hex = hex_unless_utf8(log); !hex.empty())
-    line += fmt::format(R"(,"log_hex":"{}")", hex);
+  for (const auto& [key, member] : spelt_in_hex) {
+    if (const std::string hex = hex_unless_utf8(this->*member); !hex.empty())
+      line += fmt::format(R"(,"{}":"{}")", key, hex);
+  }
   return line + "}\n";
 }
 
 Standing Frame::standing() const {
-  if (state == "enrolled") return Standing::enrolled;
-  if (state == "reused") return Standing::reused;
+  if (state == FrameState::enrolled) return Standing::enrolled;
+  if (state == FrameState::reused) return Standing::reused;
   static const std::string lost = Status::node_failure().reason();
   return standing_of({status.has_value(), reason == lost, !exact, written_off, lingered != 0});
 }

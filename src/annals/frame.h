@@ -1,6 +1,7 @@
 // An attempt as users and their tools see it: one line of the history. docs/history.md describes the fields.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -8,6 +9,15 @@
 #include "history/book.h"
 
 namespace vproc::annals {
+
+// No line is `held`, which only a need is. The last two are for what is no attempt.
+enum class FrameState : std::uint8_t { queued, running, held, done, skipped, failed, enrolled, reused };
+inline constexpr std::array<std::string_view, 8> frame_state_names{
+    "queued", "running", "held", "done", "skipped", "failed", "enrolled", "reused"};
+inline std::string_view name_of(FrameState state) {
+  return frame_state_names.at(static_cast<std::size_t>(state));
+}
+std::optional<FrameState> frame_state_named(std::string_view name);
 
 // An empty text is null in a line. Times are texts, which sort as the times do.
 struct Frame {
@@ -18,7 +28,7 @@ struct Frame {
   std::uint64_t pid = 0;
   std::string name;
   std::uint64_t attempt = 0;
-  std::string state;  // queued, running, done, skipped or failed. For what is no attempt, enrolled or reused.
+  FrameState state = FrameState::queued;
   std::optional<std::uint64_t> node;
   std::string machine, queued, started, ended;
   double seconds = 0;

@@ -26,6 +26,13 @@ std::string hex_unless_utf8(std::string_view text) try {
   return absl::BytesToHexString(std::string(text));
 }
 
+std::string as_utf8(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isascii)) return std::string(text);
+  std::string json;
+  append_json_string(json, text);
+  return nlohmann::json::parse(json);
+}
+
 void append_without_control_codes(std::string& out, std::string_view json) {
   for (const char byte : json) {
     const auto code = static_cast<unsigned char>(byte);

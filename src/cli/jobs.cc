@@ -43,7 +43,7 @@ void print_jobs(const std::vector<client::JobRow>& rows, const Layout& layout) {
                user_name(job.uid),
                job.state_name(),
                job.is_settled() ? Cell(job.exit_code()) : Cell(),
-               unless_empty(job.ended ? job.status->reason() : ""),
+               unless_empty(job.is_settled() ? job.status->reason() : ""),
                activity ? number(activity->queued) : Cell(),
                number(total.done),
                number(total.failed),

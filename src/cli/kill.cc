@@ -6,6 +6,7 @@
 
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "client/job_list.h"
 #include "client/job_requests.h"
 #include "client/node_names.h"
 #include "client/node_requests.h"
@@ -46,7 +47,7 @@ struct Options {
   std::string signal = "TERM";
   std::optional<Pid> job, session;
   std::vector<std::string> words;  // Targets, perhaps after -SIGNAL.
-  std::string request_id;
+  std::string job_name, request_id;
   Duration timeout = 30s;
   bool has_own_timeout = false;
   bool list = false;
@@ -73,6 +74,34 @@ tl::expected<std::vector<Target>, std::string> targets_of(const Options& options
   if (targets.empty())
     return tl::unexpected<std::string>("name a PID, -PGID, --job or --session. See 'vp kill --help'.");
   return targets;
+}
+
+RequestId id_of_call(const std::string& request_id, Scope target, int signal, int mention) {
+  RequestId id = request_named(request_id, target, signal, mention);
+  if (!time_of(request_id)) id.sequence = Marks::named_call;
+  return id;
+}
+
+// A name may have passed to a new job since this call was first made. A repeat is then for the job that had
+// it, which is known by the ID's births or by its own record.
+client::Answer<Pid> job_of_first_call(client::Client& cluster, const Options& options, const Births& births,
+                                      int signal) {
+  auto rows = client::list_jobs(cluster, std::nullopt);
+  if (!rows) return tl::unexpected(rows.error());
+  std::erase_if(*rows, [&](const client::JobRow& row) { return row.record.name != options.job_name; });
+  std::set<std::uint64_t> noted;
+  for (const client::JobRow& row : *rows) {
+    const auto& calls = row.record.told_to_end_by.or_blank();
+    noted.insert(calls.begin(), calls.end());
+  }
+  for (const client::JobRow& row : *rows) {
+    const Pid job{row.record.id.number};
+    const RequestId id = id_of_call(options.request_id, Scope::of(job_led_by(job)), signal, 0);
+    const auto was_sent_by = [&](Uid user) { return noted.contains(name_on_record(owned_by(user, id))); };
+    if (births.contains(job.number) || was_sent_by(Uid{::geteuid()}) || was_sent_by(row.record.uid))
+      return job;
+  }
+  return *options.job;
 }
 
 // False if `answer` is still empty after `timeout`.
@@ -140,27 +169,34 @@ int send_signals(Options options) {
   const auto signal = parse_signal(options.signal);
   if (!signal)
     return complain(usage_error, fmt::format("'{}' is not a signal. See 'vp kill -l'.", options.signal));
-  const auto targets = targets_of(options);
+  auto targets = targets_of(options);
   if (!targets) return complain(usage_error, targets.error());
   const auto cluster = client::Client::connect();
   if (!cluster) return report(cluster.error());
 
   const std::time_t now = std::time(nullptr);
-  if (options.request_id.empty())
-    options.request_id = fmt::format("{}{}-{:016x}", made_up, now, client::random_name());
+  const bool may_be_repeat = !options.request_id.empty();
+  if (!may_be_repeat) options.request_id = fmt::format("{}{}-{:016x}", made_up, now, client::random_name());
   const std::optional<std::time_t> made = time_of(options.request_id);
   if (made && std::abs(std::difftime(now, *made)) > made_up_lifetime / 1.0s)
     return complain(try_again, "this request ID is too old to tell whether its signal was delivered");
   const auto births = std::make_shared<Births>(made ? take_births(options.request_id) : Births());
+  if (may_be_repeat && !options.job_name.empty()) {
+    const auto first = job_of_first_call(**cluster, options, *births, *signal);
+    if (!first) return report(first.error());
+    options.job = *first;
+    targets = targets_of(options);
+  }
   int status = success;
   std::optional<Target> job;
   std::map<Scope, int> mentions;  // As in Unix, a target that is named twice is signalled twice.
   for (const auto& [scope, name] : *targets) {
-    RequestId id = request_named(options.request_id, scope, *signal, mentions[scope]++);
-    if (!made) id.sequence = Marks::named_call;
+    const RequestId id = id_of_call(options.request_id, scope, *signal, mentions[scope]++);
     Scope meant = scope;
     if (births->contains(scope.id.number)) meant.id.birth = births->at(scope.id.number);
     const auto sent = deliver(**cluster, {id, meant, static_cast<std::uint8_t>(*signal)}, options, births);
+    // A job's name is no use to a repeat, though no node has said which birth the job has.
+    if (scope.kind == Scope::Kind::job && !options.job_name.empty()) births->try_emplace(scope.id.number, 0);
     if (!sent) status = std::max(status, report(sent.error(), name));
     if (sent && scope.kind == Scope::Kind::job) job = {scope, name};
   }
@@ -187,7 +223,8 @@ Action set_up(CLI::App& app) {
   app.add_option("-s,--signal", options->signal, "A name or number; 0 only probes (default TERM)")
       ->type_name("SIG");
   // A signal follows the job's attempts, and a repeat of the command must have the same target.
-  add_job(app, "--job", options->job, "Every process of this job", NamedAttempt::first);
+  add_job(app, "--job", options->job, "Every process of this job", NamedAttempt::first)
+      ->each([options](const std::string& word) { options->job_name = parse_id(word) ? "" : word; });
   add_id(app, "--session", options->session, "Every process of this session");
   // With an ID of the caller's own, a script can repeat a kill without a second delivery. By default `vp`
   // makes one up, since a kill with the caller's own costs a write to etcd, and fails while that has no

@@ -6,7 +6,7 @@
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/history/shot.h"
-#include "cli/output_file.h"
+#include "cli/jobs_files.h"
 #include "cli/table.h"
 #include "client/job_list.h"
 #include "client/process_requests.h"
@@ -61,33 +61,67 @@ bool is_alive(client::Client& cluster, Pid process) {
   return process != Pid() && (!cluster.call(client::ListProcesses{Scope::of(process)}, note) || is_listed);
 }
 
-// The whole shot is read again only once the need's process has gone, since the job may be run again.
+// Whether the job, or an attempt that is to follow, may yet run a need that it has not finished.
+bool may_yet_run(const ShotNeed& need, const JobRecord& job) {
+  if (need.is_finished() || job.is_settled()) return false;
+  return !need.is_over() || need.is_earlier || job.awaits_successor() ||
+         (job.has_retries() && !job.allows_loss && job.notices.tell_of_lost_work());
+}
+
+// One look at a need, and at where its log is.
+struct Sighting {
+  client::Answer<ShotNeed> need;
+  net::Outcome<OutputFile> log = net::failure("");
+  bool may_change = false;
+};
+
+// An attempt that has just begun may have yet to queue a need that `was_seen`.
+Sighting look_for_log(client::Client& cluster, const Options& options, bool was_seen) {
+  const auto failure = [](const client::Failure& cause, bool may_change) {
+    return Sighting{.need = tl::unexpected(cause), .may_change = may_change || is_retryable(cause.error)};
+  };
+  const auto shot = read_shot_in_detail(cluster, job_led_by(*options.job));
+  if (!shot) return failure(shot.error(), false);
+  const JobRecord& job = shot->latest.record;
+  const auto need = find_logged_need(*shot, *options.name);
+  if (!need) {
+    const bool may_be_missing = was_seen || std::ranges::any_of(shot->gaps, &Gap::forbids_success);
+    return failure(need.error(), may_be_missing && !job.is_settled() && !shot->select({*options.name}));
+  }
+  const annals::Frame& last = (*need)->last;
+  const auto found = cluster.call(client::FindJobsFile{last.log});
+  if (!found) return failure(found.error(), false);
+  return {**need, file_of(last, last.log, *found), may_yet_run(**need, job)};
+}
+
+// The whole shot is read again only once the need's process has gone. A later attempt may have another log.
 int print_needs_log(client::Client& cluster, const Options& options) {
   constexpr int polls_per_look = 5;
   std::optional<OutputFile> output;
-  for (;;) {
-    const auto shot = read_shot(cluster, job_led_by(*options.job));
-    const auto need =
-        shot.and_then([&](const Shot& found) { return find_logged_need(found, *options.name); });
-    if (!need && !(output && is_retryable(need.error().error)))
-      return report(need.error(), std::to_string(options.job->number));
-    if (!output) output.emplace((*need)->last.log, shot->latest.record.uid);
-    const bool is_awaited =
-        options.follow &&
-        (!need || !(*need)->is_over() || (!(*need)->is_finished() && shot->latest.record.is_owed_rerun()));
+  for (bool was_seen = false;;) {
+    const auto [need, log, may_change] = look_for_log(cluster, options, was_seen);
+    const bool is_awaited = options.follow && may_change;
+    was_seen |= need.has_value();
+    if (!need && !is_awaited) return report(need.error(), std::to_string(options.job->number));
+    const bool has_begun = need && need->last.state != ShotNeed::State::enrolled && need->last.node;
+    if (need && !log && (has_begun || !is_awaited)) return complain(final_no, log.error());
+    if (log && (!output || output->path() != log->path())) {
+      if (output) std::ignore = output->copy(OutputFile::Pace::whole);  // The earlier log's last lines.
+      output = *log;
+    }
     for (int polls = 1;; ++polls) {
-      if (const auto copied = output->copy(OutputFile::Pace::whole); !copied)
+      if (const auto copied = output ? output->copy(OutputFile::Pace::whole) : net::Outcome<>(); !copied)
         return complain(final_no, copied.error());
-      if (!is_awaited || (polls % polls_per_look == 0 && !(need && is_alive(cluster, (*need)->process))))
-        break;
+      if (!is_awaited || (polls % polls_per_look == 0 && !(log && is_alive(cluster, need->process)))) break;
       cluster.loop().run_for(OutputFile::poll_period);
     }
     if (is_awaited) continue;
     if (output->was_found()) return success;
-    const ShotNeed& found = **need;
-    if (found.last.state == "enrolled")
-      return complain(final_no, fmt::format("{} has no log yet, since it has not begun", found.name()));
-    return complain(final_no, fmt::format("{} has been removed, or is not on this machine", found.last.log));
+    if (need->last.state == ShotNeed::State::enrolled || need->last.state == ShotNeed::State::queued)
+      return complain(final_no, fmt::format("{} has no log yet, since it has not begun", need->name()));
+    if (need->last.state == ShotNeed::State::skipped && !has_begun)
+      return complain(final_no, fmt::format("{} has no log, since it was skipped", need->name()));
+    return complain(final_no, fmt::format("{} has been removed, or is not on this machine", need->last.log));
   }
 }
 
@@ -107,12 +141,13 @@ int print_log(const Options& options) {
         fmt::format("job {} was not started with --detach, so its output went to its client", job.id.number));
   }
 
-  if (const auto objection = objection_to_reading(job.output, job.output_host)) {
+  net::Outcome<OutputFile> found = output_of(job);
+  if (!found) {
     report(job.notices);
-    return complain(final_no, *objection);
+    return complain(final_no, found.error());
   }
 
-  OutputFile output(job.output, job.uid);
+  OutputFile& output = *found;
   const int status = options.follow ? follow(**cluster, job, output) : success;
   if (status != success) return status;
   if (const auto copied = output.copy(OutputFile::Pace::whole); !copied)

@@ -42,12 +42,13 @@ int list_nodes(const Layout& layout) {
     const auto size_cell = [json](std::uint64_t bytes, const std::string& text) {
       return json ? Cell(static_cast<std::int64_t>(bytes)) : Cell(text);
     };
+    const auto list_cell = [json](const std::string& list) { return json ? Cell(list) : unless_empty(list); };
     const std::string why = remarks_on(row, occupancy.value_or(room::Occupancy()));
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
                std::int64_t{row.capacity.cores}, size_cell(row.capacity.memory, memory),
                occupancy ? Cell(static_cast<std::int64_t>(held.cores)) : Cell(),
-               occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, devices,
-               occupancy ? Cell(devices_held) : Cell(), role_of(row),
+               occupancy ? size_cell(held.memory, memory_held) : Cell(), list_cell(tags), list_cell(devices),
+               occupancy ? list_cell(devices_held) : Cell(), role_of(row),
                std::string_view(row.capacity.copies_ahead ? "live" : "frozen"), why});
     table.remark("", why);
   }

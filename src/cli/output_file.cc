@@ -9,6 +9,7 @@
 #include <array>
 #include <boost/asio/ip/host_name.hpp>
 #include <climits>
+#include <filesystem>
 
 #include "cli/table.h"
 #include "client/client.h"
@@ -51,6 +52,16 @@ net::Fd open_to_read(const net::Fd& found) {
   return net::Fd(::open(same.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
+// An NFS client believes what it has seen of a folder's names, even that one is missing, until it finds that
+// the folder has changed. False if the folder is not there.
+bool refresh(const std::filesystem::path& folder) {
+  struct statx status {};
+  const auto ask = [&] {
+    return ::statx(AT_FDCWD, folder.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status) == 0;
+  };
+  return ask() || (folder.has_relative_path() && refresh(folder.parent_path()) && ask());
+}
+
 tl::unexpected<std::string> not_the_jobs(const std::string& path) {
   return net::failure("cannot read " + printable(path) + ": it is no file that the job can have written");
 }
@@ -82,6 +93,12 @@ net::Outcome<> OutputFile::create(bool emptied) const {
   return {};
 }
 
+net::Fd OutputFile::find() const {
+  const auto has_folder = [](const std::filesystem::path& path) { return refresh(path.parent_path()); };
+  const bool is_other = !has_folder(path_) && !other_path_.empty() && has_folder(other_path_);
+  return net::Fd(::open((is_other ? other_path_ : path_).c_str(), O_PATH | O_CLOEXEC));
+}
+
 void OutputFile::skip_to_end() {
   struct stat status {};
   if (open_anew() && was_found() && ::fstat(sources_.back().file->get(), &status) == 0)
@@ -89,7 +106,7 @@ void OutputFile::skip_to_end() {
 }
 
 net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
-  const net::Fd found(::open(path_.c_str(), O_PATH | O_CLOEXEC));
+  const net::Fd found = find();
   struct stat status {};
   if (!found || ::fstat(found.get(), &status) != 0)
     return net::system_failure("cannot read " + printable(path_));
@@ -110,7 +127,7 @@ net::Outcome<> OutputFile::open_anew() {
     return errno == ENOENT || was_found() ? net::Outcome<>()
                                           : net::system_failure("cannot read " + printable(path_));
   };
-  const net::Fd found(::open(path_.c_str(), O_PATH | O_CLOEXEC));
+  const net::Fd found = find();
   struct stat status {};
   if (!found || ::fstat(found.get(), &status) != 0) return missed();
   if (!may_have_written(writer_, status)) return not_the_jobs(path_);

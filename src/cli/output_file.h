@@ -21,8 +21,12 @@ class OutputFile {
   static constexpr Duration poll_period = 100ms;
   static constexpr const char* reader_gone = "cannot write the job's output: its reader has gone";
 
-  // Only a file that a job of `writer`'s can have written is read.
-  explicit OutputFile(std::string path, Uid writer = root_uid) : path_(std::move(path)), writer_(writer) {}
+  // Only a file that a job of `writer`'s can have written is read. `other_path` is for a machine that lacks
+  // the folder of `path`.
+  explicit OutputFile(std::string path, Uid writer = root_uid, std::string other_path = {})
+      : path_(std::move(path)), other_path_(std::move(other_path)), writer_(writer) {}
+
+  const std::string& path() const { return path_; }
 
   // Makes it, with this process's rights and umask. Unless it is to be emptied, whatever has its name is left
   // alone, and no link is followed.
@@ -45,10 +49,11 @@ class OutputFile {
     std::int64_t offset = 0;
   };
 
+  net::Fd find() const;
   net::Outcome<> open_anew();
   net::Outcome<> copy_from(Source& source, Pace pace);
 
-  std::string path_;
+  std::string path_, other_path_;
   Uid writer_;
   std::vector<Source> sources_;  // The files that have had that name, oldest first.
   std::int64_t bytes_copied_ = 0;

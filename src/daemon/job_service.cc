@@ -57,6 +57,13 @@ std::string output_of(JobId job, const StartJob& request) {
   return std::filesystem::path(physical_directory(request.launch)) / fmt::format("vp-{}.out", job.number);
 }
 
+// Other machines may know the directory only by the path with links.
+std::string as_named(const std::string& output, const client::Launch& launch) {
+  const std::string inside = physical_directory(launch) + '/';
+  if (inside == launch.directory + '/' || !output.starts_with(inside)) return {};
+  return std::filesystem::path(launch.directory) / output.substr(inside.size());
+}
+
 constexpr std::size_t most_waits_per_user = 4096;
 
 template <class Request>
@@ -681,6 +688,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   job.id = (*leader)->job().id;
   on_started(job.id);
   (request.detached ? job.output : job.spare_output) = output_of(job.id, request);
+  job.output_as_named = as_named(job.output, request.launch);
   if (request.detached)
     job.output_host = owner_of_output(request.real_output.empty() ? job.output : request.real_output,
                                       request.launch, owner, host_);

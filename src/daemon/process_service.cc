@@ -20,11 +20,6 @@ using client::SendSignal;
 constexpr Duration member_patience = 250ms;
 constexpr Duration dying_interval = 100ms, dying_patience = 20s;
 
-// `request` as the caller's own, so that no user can spend the request IDs of another.
-RequestId owned_by(const Caller& caller, RequestId request) {
-  return {request_named(caller.uid, request.caller).caller, request.sequence};
-}
-
 void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& call) {
   if (request.scope.kind >= Scope::Kind::cluster) return call.fail(Error::invalid);
   kernel.resolve(request.scope, [call](Pid owner, ViewNumber view) { call.reply({owner, view}); });
@@ -72,7 +67,7 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
       request.id.sequence == 0) {
     return call.fail(Error::invalid);
   }
-  const RequestId id = owned_by(session.caller(), request.id);
+  const RequestId id = owned_by(session.caller().uid, request.id);
   const SignalInfo info{.signal = request.signal,
                         .uid = sender_of(session, request.target),
                         .is_suspension = request.signal == SIGSTOP && session.own_job &&

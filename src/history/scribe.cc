@@ -22,6 +22,13 @@ struct Scribe::Reply {
   std::uint64_t token = 0;
   Unwritten unwritten;
 };
+// A witness greets a new coordinator as it takes in the view, and so before its node answers this.
+struct Scribe::AskToReport {
+  static constexpr std::string_view name = "AskToReport";
+};
+struct Scribe::HasReported {
+  static constexpr std::string_view name = "HasReported";
+};
 
 Scribe::Scribe(Roster& roster, Timers& timers, Post& post, Dossiers& dossiers)
     : roster_(roster), timers_(timers), post_(post), dossiers_(dossiers), round_timer_(timers, [this] {
@@ -34,7 +41,15 @@ Scribe::Scribe(Roster& roster, Timers& timers, Post& post, Dossiers& dossiers)
     if (term_ != 0) post_.send(from, answer(question), Urgency::lazy, Bearing::none());
   });
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
-    if (term_ != 0) post_.send(from, Reply{ask.token, answer(ask.inquiry)}, Urgency::prompt, Bearing::none());
+    if (term_ != 0) deferred_[{from, ask.token}] = ask.inquiry;
+    answer_if_informed();
+  });
+  post.on<AskToReport>([this](Incarnation from, AskToReport) {
+    post_.send(from, HasReported{}, Urgency::prompt, Bearing::none());
+  });
+  post.on<HasReported>([this](Incarnation from, HasReported) {
+    unheard_.erase(from);
+    answer_if_informed();
   });
   post.on<Reply>([this](Incarnation, Reply&& reply) { finish(reply.token, std::move(reply.unwritten)); });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
@@ -50,11 +65,31 @@ void Scribe::on_view_change() {
   if (scribe_of(roster_) != roster_.here()) {
     if (std::exchange(term_, 0) != 0) round_timer_.set(0s);
     troubles_.clear();
+    deferred_.clear();
   } else if (term_ == 0) {
     term_ = roster_.view().number;
     dossiers_.on_news();
   }
+  follow_seat();
+  answer_if_informed();
   for (const auto& [token, inquirer] : inquirers_) send(token, inquirer.inquiry);
+}
+
+void Scribe::follow_seat() {
+  const bool had_seat =
+      std::exchange(has_seat_, std::ranges::count(roster_.view().coordinators, roster_.here()) != 0);
+  std::erase_if(unheard_, [this](Incarnation node) { return !roster_.is_alive(node); });
+  if (had_seat || !has_seat_) return;
+  for (const Member& member : roster_.view().members) {
+    unheard_.insert(roster_.incarnation_of(member.node));
+    post_.send(member.node, AskToReport{}, Urgency::prompt, Bearing::none());
+  }
+}
+
+void Scribe::answer_if_informed() {
+  if (!unheard_.empty()) return;
+  for (const auto& [asker, inquiry] : std::exchange(deferred_, {}))
+    post_.send(asker.first, Reply{asker.second, answer(inquiry)}, Urgency::prompt, Bearing::none());
 }
 
 // A job's first page may be empty. It shows that the job had attempts, should all who know of them die.

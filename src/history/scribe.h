@@ -20,6 +20,8 @@ class Scribe {
  private:
   struct Ask;
   struct Reply;
+  struct AskToReport;
+  struct HasReported;
   struct Inquirer {
     Inquiry inquiry;
     std::function<void(Result<Unwritten>)> done;
@@ -27,6 +29,8 @@ class Scribe {
   };
 
   void on_view_change();
+  void follow_seat();
+  void answer_if_informed();
   std::optional<Page> next_page(const Dossier& dossier) const;
   void write_from(JobId first);
   void on_written(JobId job, const Items& items, const Book::Outcome& outcome);
@@ -42,7 +46,11 @@ class Scribe {
   Book* book_ = nullptr;
   std::function<bool()> is_at_hand_;
   ViewNumber term_ = 0;  // The view since which this node has been the scribe. 0 if it is not.
-  bool is_writing_ = false;
+  bool is_writing_ = false, has_seat_ = false;
+  // Invariant: no inquiry is answered until each node that was up when this one got its seat has told it what
+  // runs there, or has died. Otherwise a healthy node's frames would be missing from the answer.
+  std::set<Incarnation> unheard_;
+  std::map<std::pair<Incarnation, std::uint64_t>, Inquiry> deferred_;  // By the asker and its token.
   std::map<JobId, std::string> troubles_;  // Of the jobs whose last writes failed.
   std::map<std::uint64_t, Inquirer> inquirers_;
   std::uint64_t last_token_ = 0;

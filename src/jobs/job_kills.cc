@@ -132,7 +132,7 @@ void JobKills::read(const CallPtr& call, JobId attempt, bool may_toggle) {
 // stored, reading the record again shows any successor that there will be.
 void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle) {
   const int signal = call->kill.info.signal;
-  const std::uint64_t name = request_named(call->id).caller;
+  const std::uint64_t name = name_on_record(call->id);
   const bool is_noted = call->noted_on == record.id || record.told_to_end_by.or_blank().contains(name);
   const bool was_resumed_since = record.resumes % 2 == 1 && is_noted;
   if (was_resumed_since) return finish(call);

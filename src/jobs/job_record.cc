@@ -69,8 +69,7 @@ bool JobRecord::has_exact_counts() const {
 
 void JobRecord::note_successor(JobId next) {
   successor = next;
-  notices.add(
-      {.text = fmt::format("the job was run again as job {}", next.number), .forbids_success = false});
+  notices.add({.text = fmt::format("{}{}", run_again_as, next.number), .forbids_success = false});
 }
 
 void JobRecord::call_off_rerun() {
@@ -116,6 +115,7 @@ void JobRecord::merge(const JobRecord& other) {
     grace = other.grace;
     background = other.background;
     output = other.output;
+    output_as_named = other.output_as_named;
     output_host = other.output_host;
     spare_output = other.spare_output;
     name = other.name;

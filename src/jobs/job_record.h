@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "jobs/progress.h"
 #include "room/job_settings.h"
+#include "vproc/lasting_notices.h"
 #include "vproc/notice.h"
 #include "vproc/signal.h"
 #include "vproc/types.h"
@@ -90,9 +91,6 @@ enum class ResultCheck : std::uint8_t { none, due, done };
 // The texts of notices that `JobRecord` reads, besides those of vproc/notice.h. They are stored.
 inline constexpr std::string_view probably_killed_by_node_failure =
     "some of the job's processes were probably killed by node failure";
-inline constexpr std::string_view witnesses_lost =
-    "node failure may have killed some of the job's processes, and its counts of needs may be short, since "
-    "every coordinator failed together with the node that began it";
 
 // Each part is only ever filled in or superseded, so copies can be merged in any order.
 struct JobRecord {
@@ -178,6 +176,8 @@ struct JobRecord {
   std::optional<int> recalled_code;             // After a restore: the exit code that the history has for it.
   bool counts_losses = false;       // It has --retry or --need, or has run a need.
   bool has_lost_work = false;       // By vproc/process/lost_work.h, whether or not that counts.
+  // `output` by the links through which its user came to its directory. Empty if that is the same.
+  std::string output_as_named;
 
   static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;

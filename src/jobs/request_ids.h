@@ -17,4 +17,12 @@ RequestId request_named(const Parts&... parts) {
   return {caller_named(name), 1};
 }
 
+// `request` as that user's own, so that no user can spend the request IDs of another.
+inline RequestId owned_by(Uid user, RequestId request) {
+  return {request_named(user, request.caller).caller, request.sequence};
+}
+
+// As JobRecord::told_to_end_by has it.
+inline std::uint64_t name_on_record(RequestId call) { return request_named(call).caller; }
+
 }  // namespace vproc

@@ -5,6 +5,7 @@
 #include "frames/placeholders.h"
 #include "shell/run/process.h"
 #include "shell/waiter.h"
+#include "vproc/lasting_notices.h"
 #include "vproc/requeued.h"
 
 namespace vproc::shell {
@@ -95,6 +96,7 @@ void Each::queue_some(Process& process) {
       return services_.room.wake_soon(*self_);
     batch_.is_cut_short = true;
     batch_.trouble = error.message;
+    self_->add_notice({.text = std::string(frames_never_queued), .forbids_success = false});
   }
 }
 

@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "vproc/lasting_notices.h"
 #include "vproc/signal.h"
 
 namespace vproc {
 namespace {
 
 constexpr std::size_t max_named_nodes = 8;
+constexpr std::string_view left_by_skip = "frames were left unrendered by 'vp skip'",
+                           see_status = ": 'vp status' says which still are";
 
 bool is_of_lost_work(const Notice& notice) {
   return notice.text == work_lost || std::ranges::count(work_lost_in_earlier_releases, notice.text) != 0 ||
@@ -22,6 +25,22 @@ std::pair<bool, bool> class_of(const Notice& notice) {
 }
 
 auto rank_of(const Notice& notice) { return std::pair(class_of(notice), std::string_view(notice.text)); }
+
+bool is_lasting(const Notice& notice) {
+  return notice.text == witnesses_lost || notice.text == frames_never_queued ||
+         notice.text.starts_with(run_again_as);
+}
+
+bool is_of_skip(const Notice& notice) {
+  return notice.text.starts_with(left_by_skip) && !notice.forbids_success;
+}
+
+// Two different skips become one notice that names no frames, so that any number of them take one place.
+void fold_skips(Notice& notice, const std::vector<Notice>& known) {
+  const auto other = std::ranges::find_if(known, is_of_skip);
+  if (is_of_skip(notice) && other != known.end() && other->text != notice.text)
+    notice.text = fmt::format("{}{}", left_by_skip, see_status);
+}
 
 // Cuts between the characters of UTF-8.
 void shorten(std::string& text) {
@@ -55,13 +74,13 @@ Notice notice_of_operators_signal(Uid user, int signal) {
 }
 
 Notice notice_of_skip(std::string_view names) {
-  return {.text = fmt::format(
-              "frames were left unrendered by 'vp skip' of {}: 'vp status' says which still are", names),
-          .forbids_success = false};
+  return {.text = fmt::format("{} of {}{}", left_by_skip, names, see_status), .forbids_success = false};
 }
 
 void Notices::add(Notice notice) {
   shorten(notice.text);
+  fold_skips(notice, notices_);
+  if (is_of_skip(notice)) std::erase_if(notices_, is_of_skip);
   auto place = std::ranges::lower_bound(notices_, rank_of(notice), {}, rank_of);
   if (place == notices_.end() || rank_of(*place) != rank_of(notice)) {
     place = notices_.insert(place, {std::move(notice.text), notice.forbids_success});
@@ -70,17 +89,21 @@ void Notices::add(Notice notice) {
   if (!std::ranges::is_sorted(notice.nodes)) std::ranges::sort(notice.nodes);
   std::ranges::inplace_merge(nodes, nodes.insert(nodes.end(), notice.nodes.begin(), notice.nodes.end()));
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  if (notices_.size() > max_notices) notices_.pop_back();
+  if (notices_.size() <= max_notices) return;
+  const auto least = std::find_if_not(notices_.rbegin(), notices_.rend(), is_lasting);
+  notices_.erase(std::prev(least != notices_.rend() ? least.base() : notices_.end()));
 }
 
 bool Notices::add_if_room(const Notice& notice) {
   Notice whole = notice;
   shorten(whole.text);
+  fold_skips(whole, notices_);
   const auto same = std::ranges::find(notices_, rank_of(whole), rank_of);
   if (same != notices_.end()) {
     const auto is_named = [&](NodeId node) { return std::ranges::binary_search(same->nodes, node); };
     if (std::ranges::all_of(whole.nodes, is_named)) return false;
-  } else if (notices_.size() == max_notices && class_of(whole) >= class_of(notices_.back())) {
+  } else if (notices_.size() == max_notices && class_of(whole) >= class_of(notices_.back()) &&
+             !is_lasting(whole)) {
     return false;
   }
   add(std::move(whole));

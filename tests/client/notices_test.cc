@@ -24,6 +24,29 @@ TEST(Notices, AreTheSameInAnyOrderAndThoseThatForbidSuccessAreKept) {
   EXPECT_EQ(forwards.exit_code(7), 7);
 }
 
+TEST(Notices, AnyNumberOfSkipsTakeOnePlace) {
+  Notices notices, first;
+  notices.add(notice_of_skip("beauty.1"));
+  first = notices;
+  EXPECT_FALSE(notices.add_if_room(notice_of_skip("beauty.1")));
+  EXPECT_TRUE(notices.add_if_room(notice_of_skip("beauty.2")));
+  EXPECT_FALSE(notices.add_if_room(notice_of_skip("beauty.3")));
+  first.merge(notices);
+  EXPECT_EQ(first, notices);
+  EXPECT_EQ(notices.describe(),
+            Lines{"frames were left unrendered by 'vp skip': 'vp status' says which still are"});
+}
+
+TEST(Notices, NoCrowdDisplacesThoseByWhichTheRecordDecides) {
+  JobRecord job;
+  job.note_successor(JobId{7});
+  for (int i = 0; i < 40; ++i) job.notices.add({fmt::format("a remark {}", i), false});
+  EXPECT_TRUE(job.notices.add_if_room({std::string(witnesses_lost), false, {home}}));
+  EXPECT_TRUE(job.has_notice(witnesses_lost));
+  EXPECT_TRUE(job.has_notice("the job was run again as job 7"));
+  EXPECT_EQ(job.notices.all().size(), Notices::max_notices);
+}
+
 TEST(Notices, OneThatIsSlowToReachTheCoordinatorsStillComesBeforeTheStatus) {
   ServedCluster cluster(6);
   RoamingClient client(cluster);

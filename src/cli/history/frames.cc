@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <set>
 
 #include "annals/json_text.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/history/shot.h"
 #include "cli/table.h"
+#include "client/node_names.h"
 #include "client/node_requests.h"
 #include "client/process_requests.h"
 
@@ -16,10 +18,12 @@ namespace vproc::cli {
 namespace {
 
 using annals::Frame;
+using State = annals::FrameState;
 
 struct Options {
   std::optional<Pid> job;
-  std::string state, machine;
+  std::optional<State> state;
+  std::string machine;
   Layout layout;
   bool latest = false;
   bool is_named = false;  // So all its attempts are meant.
@@ -38,8 +42,26 @@ const Columns frame_columns{
      "cores",  "memory",  "peak_memory", "cpu_seconds", "log",    "command"},
     {"pid", "name", "attempt", "state", "machine", "seconds", "status", "reason", "command"}};
 
+// The history may know a machine that the farm has forgotten.
+client::Answer<std::string> machine_meant(std::string_view name, std::set<std::string> in_history) {
+  if (name.empty() || in_history.contains(std::string(name))) return std::string(name);
+  in_history.erase("");
+  return client::ask(client::ListNodes{})
+      .and_then([&](std::vector<NodeRow> known) {
+        for (const std::string& machine : in_history) known.push_back({.machine = machine});
+        return client::nodes_on(name, std::move(known));
+      })
+      .map([](const std::vector<NodeRow>& nodes) { return nodes.front().machine; });
+}
+
 template <class Row, class FrameOf = std::identity>
-void print(const std::vector<Row>& rows, const Options& options, FrameOf frame_of = {}) {
+client::Answer<void> print(const std::vector<Row>& rows, const Options& options, FrameOf frame_of = {}) {
+  std::set<std::string> machines;
+  if (!options.machine.empty()) {
+    for (const Row& row : rows) machines.insert(std::invoke(frame_of, row).machine);
+  }
+  const client::Answer<std::string> machine = machine_meant(options.machine, std::move(machines));
+  if (!machine) return tl::unexpected(machine.error());
   Table table(frame_columns, options.layout);
   const bool is_usual = options.layout.fields.empty() ||
                         (options.layout.is_brief && options.layout.fields == frame_columns.brief);
@@ -57,14 +79,14 @@ void print(const std::vector<Row>& rows, const Options& options, FrameOf frame_o
   };
   for (const Row& row : rows) {
     const Frame& frame = std::invoke(frame_of, row);
-    if (!options.state.empty() && frame.state != options.state) continue;
-    if (!options.machine.empty() && frame.machine != options.machine) continue;
+    if (options.state && frame.state != options.state) continue;
+    if (!machine->empty() && frame.machine != *machine) continue;
     const auto once_begun = [&](Cell cell) { return frame.started.empty() ? Cell() : cell; };
     table.add({number(frame.job),
                number(frame.pid),
                unless_empty(frame.name),
                unless_zero(frame.attempt),
-               frame.state,
+               name_of(frame.state),
                number(frame.node),
                unless_empty(frame.machine),
                unless_empty(time_of(frame.queued)),
@@ -83,6 +105,7 @@ void print(const std::vector<Row>& rows, const Options& options, FrameOf frame_o
     table.annex("log_hex", annals::hex_unless_utf8(frame.log));
   }
   table.print();
+  return {};
 }
 
 bool has_failed_or_is_held(const ShotNeed& need) {
@@ -96,35 +119,30 @@ int list_latest(const Options& options) {
   if (options.only_failures) std::erase_if(shot->needs, std::not_fn(has_failed_or_is_held));
   for (ShotNeed& need : shot->needs) {
     if (need.repeat != 1) need.last.name = need.name();
-    need.last.state = need.state_name();
+    need.last.state = need.state;
   }
-  print(shot->needs, options, &ShotNeed::last);
+  if (const auto printed = print(shot->needs, options, &ShotNeed::last); !printed)
+    return report(printed.error());
   return shot->report_gaps();
 }
 
 int list_running(const Options& options) {
-  if (!options.state.empty() && options.state != "running")
+  if (options.state && options.state != State::running)
     return complain(usage_error, "name a job: without one, only running frames are listed");
   const auto cluster = client::Client::connect();
   if (!cluster) return report(cluster.error());
-  if (!options.machine.empty()) {
-    const auto nodes = (*cluster)->call(client::ListNodes{});
-    if (!nodes) return report(nodes.error());
-    if (std::ranges::count(*nodes, options.machine, &NodeRow::machine) == 0)
-      return complain(final_no, fmt::format("the farm has no machine '{}'; see 'vp nodes'", options.machine));
-  }
   const auto recent = Recent::ask_scribe(**cluster, {});
   if (!recent) return report(recent.error());
   std::vector<Frame> rows;
   for (const auto& [job, page] : recent->pages) {
     for (const Attempt& attempt : page.attempts) {
-      if (Frame frame = Frame::of(page.job, "", attempt); frame.state == "running")
+      if (Frame frame = Frame::of(page.job, "", attempt); frame.state == State::running)
         rows.push_back(std::move(frame));
     }
   }
   std::ranges::sort(rows, {}, [](const Frame& frame) { return std::tie(frame.started, frame.pid); });
-  print(rows, options);
-  return success;
+  const auto printed = print(rows, options);
+  return printed ? success : report(printed.error());
 }
 
 client::Answer<std::vector<JobId>> attempts_meant(client::Client& cluster, const Options& options) {
@@ -169,8 +187,8 @@ client::Answer<JobsFrames> frames_but_evictions(client::Client& cluster, JobId j
 
 int list_frames(const Options& options) {
   if (!options.job) return list_running(options);
-  if (options.latest) return list_latest(options);
-  const bool with_queued = options.state.empty() || options.state == "queued";
+  if (options.latest || options.state == State::held) return list_latest(options);  // No attempt is held.
+  const bool with_queued = !options.state || options.state == State::queued;
   const auto cluster = client::Client::connect();
   const auto jobs = cluster.and_then([&](const auto& farm) { return attempts_meant(*farm, options); });
   if (!jobs) return report(jobs.error(), std::to_string(options.job->number));
@@ -183,14 +201,14 @@ int list_frames(const Options& options) {
     if (!found) return report(found.error(), std::to_string(job.number));
     if (all.empty()) all.swap(found->frames);
     std::ranges::move(found->frames, std::back_inserter(all));
-    const bool is_whole = options.state == "failed" && found->has_every_failure;
+    const bool is_whole = options.state == State::failed && found->has_every_failure;
     for (const Gap& gap : found->gaps) {
       if (gap.kind == Gap::Kind::sequel ? job == jobs->back() : !is_whole)
         warnings.push_back(fmt::format("job {}: {}", job.number, gap.text));
     }
     is_short |= !is_whole && std::ranges::any_of(found->gaps, &Gap::forbids_success);
   }
-  print(all, options);
+  if (const auto printed = print(all, options); !printed) return report(printed.error());
   for (const std::string& warning : warnings) warn(warning);
   return is_short ? final_no : success;
 }
@@ -198,7 +216,7 @@ int list_frames(const Options& options) {
 int list_failures(Options options) {
   options.only_failures = true;
   if (options.latest || options.is_named) return list_latest(options);
-  options.state = "failed";
+  options.state = State::failed;
   return list_frames(options);
 }
 
@@ -216,8 +234,12 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
 
 const Command frames("frames", "List every attempt of a job's 'need' commands", [](CLI::App& app) -> Action {
   const auto options = add_options(app);
-  app.add_option("--state", options->state, "Only those in this state")
-      ->check(CLI::IsMember({"queued", "running", "held", "done", "skipped", "failed"}));
+  const auto choose = [options](const std::string& name) {
+    options->state = annals::frame_state_named(name);
+  };
+  app.add_option_function<std::string>("--state", choose, "Only those in this state. 'held' implies --latest")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(ShotNeed::state_names.begin(), ShotNeed::state_names.end())));
   app.footer(
       "With no JOB it lists those that are running in the whole farm, the oldest first.\n"
       "It reads the farm's history, and so also answers for a job that 'vp jobs' no longer lists.\n"

@@ -70,7 +70,7 @@ void add_failures_on_record(client::Client& cluster, JobsFrames& found, const Jo
     const auto node = std::ranges::find(nodes, need.node, &NodeRow::node);
     found.frames.push_back({.job = job.id.number,
                             .pid = pid.number,
-                            .state = "failed",
+                            .state = annals::FrameState::failed,
                             .node = number_of(need.node),
                             .machine = node != nodes.end() ? node->machine : "",
                             .status = need.status.shell_code(),
@@ -80,7 +80,7 @@ void add_failures_on_record(client::Client& cluster, JobsFrames& found, const Jo
   }
   found.has_every_failure =
       job.ended && job.has_exact_counts() &&
-      std::cmp_equal(std::ranges::count(found.frames, std::string("failed"), &Frame::state),
+      std::cmp_equal(std::ranges::count(found.frames, annals::FrameState::failed, &Frame::state),
                      progress.counts().failed);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "annals/json_text.h"
 #include "cli/process_tree.h"
 #include "frames/names.h"
 #include "frames/waits.h"
@@ -17,7 +18,7 @@ using annals::Frame;
 using State = ShotNeed::State;
 
 bool is_settled_without_running(const Frame& entry) {
-  return entry.state == "reused" || entry.state == "skipped";
+  return entry.state == State::reused || entry.state == State::skipped;
 }
 
 bool was_requeued(const Frame& entry) {
@@ -27,13 +28,15 @@ bool was_requeued(const Frame& entry) {
 
 // Of one need's entries, the greatest says how it stands.
 auto precedence_of(const Frame& entry) {
-  return std::tuple(is_settled_without_running(entry), entry.attempt, entry.state != "enrolled",
+  return std::tuple(is_settled_without_running(entry), entry.attempt, entry.state != State::enrolled,
                     std::string_view(entry.queued));
 }
 
-// What a later attempt of the job knows it by, but for its `repeat`.
+// What a later attempt of the job knows it by, but for its `repeat`. The history's files have a command
+// only as UTF-8.
 std::string likeness_of(const Frame& entry) {
-  return entry.name.empty() ? fmt::format("{} {}", entry.digest, entry.command) : '/' + entry.name;
+  return entry.name.empty() ? fmt::format("{} {}", entry.digest, annals::as_utf8(entry.command))
+                            : '/' + entry.name;
 }
 
 std::array<char, 24> start_of(std::string_view text) {
@@ -84,6 +87,7 @@ void NeedsOfAttempt::add(Frame&& entry) {
 
 void NeedsOfAttempt::add_process(const history::JobFacts& job, const ProcessRow& row) {
   if (row.state == RunState::zombie) return;
+  has_leader_ |= row.pid.number == job.id.number;
   living_[annals::text_of(row.pid)] = {row.pid, row.state == RunState::held};
   for (const std::string_view wait : {frames::waiting_for_caches, frames::waiting_for_survivor}) {
     if (row.why.starts_with(wait)) wait_ = wait.substr(frames::waiting_for.size());
@@ -123,18 +127,18 @@ std::vector<ShotNeed> NeedsOfAttempt::take(bool has_job_ended) {
     const bool is_alive = living != living_.end();
     need.repeat = ++repeats[likeness_of(last)];
     if (is_alive) need.process = living->second.process;
-    if (last.state == "done" || last.state == "reused") {
+    if (last.state == State::done || last.state == State::reused) {
       need.state = State::done;
-    } else if (last.state == "skipped") {
+    } else if (last.state == State::skipped) {
       need.state = State::skipped;
-    } else if (last.state == "running" || last.state == "queued") {
-      need.state = has_job_ended ? State::failed : last.state == "running" ? State::running : State::queued;
+    } else if (last.state == State::running || last.state == State::queued) {
+      need.state = has_job_ended ? State::failed : last.state;
     } else if (is_alive && living->second.is_held) {
       need.state = State::held;
     } else if (!has_job_ended && was_requeued(last)) {  // Its `need --each` may be stopped, or busy.
       need.state = State::queued;
     } else {  // A need that is its own attempt has ended with that.
-      const bool may_run = is_alive && (last.state == "enrolled" || last.pid != need.process.number);
+      const bool may_run = is_alive && (last.state == State::enrolled || last.pid != need.process.number);
       need.state = may_run ? State::queued : State::failed;
     }
   }
@@ -156,7 +160,7 @@ void add_earlier_needs(std::vector<ShotNeed>& needs, EarlierNeeds earlier) {
     const auto place = places.find(std::pair(likeness_of(need.last), need.repeat));
     need.is_earlier = true;
     if (place == places.end()) {
-      const bool was_queued = need.last.state == "enrolled" || need.last.state == "queued";
+      const bool was_queued = need.last.state == State::enrolled || need.last.state == State::queued;
       if (was_queued && earlier.was_lost) need.state = State::queued;
       if (earlier.count) needs.push_back(std::move(need));
       continue;
@@ -164,7 +168,7 @@ void add_earlier_needs(std::vector<ShotNeed>& needs, EarlierNeeds earlier) {
     ShotNeed& later = needs[place->second];
     // One that runs has outlived its script, and the later one waits for it.
     if ((need.state == State::running && later.state == State::queued) ||
-        (need.last.state == "done" && later.last.state == "reused")) {
+        (need.last.state == State::done && later.last.state == State::reused)) {
       need.process = later.process;
       later = std::move(need);
     }
@@ -181,7 +185,7 @@ std::optional<double> estimate_seconds_left(std::span<const ShotNeed> needs) {
   absl::flat_hash_map<std::string, Mean> by_layer;
   Mean overall;
   for (const ShotNeed& need : needs) {
-    if (need.last.state != "done") continue;
+    if (need.last.state != State::done) continue;
     for (Mean* mean : {&by_layer[std::string(layer_of(need))], &overall}) {
       mean->sum += need.last.seconds;
       mean->count += frames_in(need);

@@ -19,9 +19,9 @@ inline Attempt attempt_awaited_by(const ProcessRow& row) {
 }
 
 struct ShotNeed {
-  enum class State : std::uint8_t { queued, running, held, done, skipped, failed };
-  static constexpr std::array<std::string_view, 6> state_names{"queued", "running", "held",
-                                                               "done",   "skipped", "failed"};
+  using State = annals::FrameState;
+  static constexpr auto state_names =
+      std::span(annals::frame_state_names).first<6>();  // Those that it can be in.
 
   annals::Frame last;  // Its latest attempt, or what is known of it without one.
   State state = State::queued;
@@ -34,7 +34,7 @@ struct ShotNeed {
   // `beauty.2` is one need, and not `beauty.2~2` as well. A plain `beauty` is a layer too.
   bool is_alone_meant_by(const std::string& word) const;
   std::string name_or_command() const { return last.name.empty() ? last.command : name(); }
-  std::string_view state_name() const { return state_names.at(static_cast<std::size_t>(state)); }
+  std::string_view state_name() const { return annals::name_of(state); }
   bool is_over() const { return state >= State::done; }
   bool is_finished() const { return state == State::done || state == State::skipped; }
 };
@@ -51,6 +51,7 @@ class NeedsOfAttempt {
   bool has(Pid origin) const { return places_.contains(annals::text_of(origin)); }
   std::size_t size() const { return needs_.size(); }
   const std::string& wait() const { return wait_; }  // Of one that has yet to ask for room, if any has.
+  bool has_leader() const { return has_leader_; }    // The job's first process was listed, and alive.
   // In the order in which they were queued.
   std::vector<ShotNeed> take(bool has_job_ended);
 
@@ -76,6 +77,7 @@ class NeedsOfAttempt {
   absl::flat_hash_map<std::string, Living> living_;
   absl::flat_hash_map<std::string, std::size_t> generations_;
   std::string wait_;
+  bool has_leader_ = false;
 };
 
 // Gives each of `needs` that has a receipt the attempt that earned it. If they `count`, it also adds those of

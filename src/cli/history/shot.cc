@@ -19,7 +19,14 @@ struct AttemptsNeeds {
   std::vector<ShotNeed> needs;
   std::vector<Gap> gaps;
   std::string wait;
+  bool has_leader = false;
 };
+
+// Empty if the job's record and its processes were not of one moment.
+using Glance = std::optional<Shot>;
+
+// All by which a need that has no process is judged.
+auto fate_of(const JobRecord& job) { return std::tuple(job.state(), job.status, job.awaits_successor()); }
 
 // An entry passes from the roll to the scribe's other pages, and from those to the files. So they are read in
 // that order. The processes are listed beside the roll, since each takes a busy node a while.
@@ -58,7 +65,7 @@ AttemptsNeeds read_files(const JobRecord& job, NeedsOfAttempt needs, const Recen
   std::vector<Gap> gaps = recent.read(volume, &job, add);
   std::uint64_t reused = 0;
   const auto add_need = [&](annals::Frame&& entry) {
-    if (entry.state == "reused") ++reused;
+    if (entry.state == annals::FrameState::reused) ++reused;
     needs.add(std::move(entry));
   };
   std::ranges::move(recent.read_needs(volume, add_need), std::back_inserter(gaps));
@@ -77,7 +84,9 @@ AttemptsNeeds read_files(const JobRecord& job, NeedsOfAttempt needs, const Recen
   } else if (job.ended && counts.enrolled == 0 && counts.begun != 0 && gaps.empty()) {
     gaps.push_back({"the release that ran it kept no record of needs that made no attempt"});
   }
-  return {needs.take(job.ended.has_value()), std::move(gaps), needs.wait()};
+  if (job.has_notice(frames_never_queued))
+    gaps.push_back({"a 'need --each' was cut short, and the frames that it never queued are missing"});
+  return {needs.take(job.ended.has_value()), std::move(gaps), needs.wait(), needs.has_leader()};
 }
 
 // The files are read by a thread of their own.
@@ -89,7 +98,7 @@ Answer<std::future<AttemptsNeeds>> start_reading(client::Client& cluster, const 
   });
 }
 
-Answer<Shot> look_at_shot(client::Client& cluster, JobId job, Depth depth) try {
+Answer<Glance> look_at_shot(client::Client& cluster, JobId job, Depth depth) try {
   const auto attempts = cluster.call(client::ListAttempts{job});
   if (!attempts) return tl::unexpected(attempts.error());
   auto listed = cluster.call(client::ListJobs{attempts->back().id});
@@ -107,6 +116,12 @@ Answer<Shot> look_at_shot(client::Client& cluster, JobId job, Depth depth) try {
     readings[age] = std::move(*reading);
   }
   AttemptsNeeds own = readings.front().get();
+  if (!latest.ended) {
+    const auto afterwards = cluster.call(client::ListJobs{latest.id});
+    if (!afterwards) return tl::unexpected(afterwards.error());
+    if (fate_of(afterwards->rows.at(0).record) != fate_of(latest) || (!own.has_leader && !latest.status))
+      return Glance();
+  }
   shot.needs = std::move(own.needs);
   shot.gaps = std::move(own.gaps);
   if (shot.latest.waiting_for.empty()) shot.latest.waiting_for = std::move(own.wait);
@@ -133,12 +148,16 @@ Answer<Shot> look_at_shot(client::Client& cluster, JobId job, Depth depth) try {
 }
 
 Answer<Shot> await_shot(client::Client& cluster, JobId any_attempt, Depth depth) {
-  Answer<Shot> shot;
+  Answer<Glance> shot;
   await_pending([&] {
     shot = look_at_shot(cluster, any_attempt, depth);
-    return !shot || std::ranges::none_of(shot->gaps, &Gap::is_pending);
+    return !shot || (*shot && std::ranges::none_of((*shot)->gaps, &Gap::is_pending));
   });
-  return shot;
+  if (!shot) return tl::unexpected(shot.error());
+  if (!*shot)
+    return client::failure(Error::unavailable,
+                           "its first process has gone, and its record has yet to say how");
+  return std::move(**shot);
 }
 
 }  // namespace

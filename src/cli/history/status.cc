@@ -42,8 +42,7 @@ void print_details(const Shot& shot) {
   };
   say("waiting for", shot.latest.waiting_for);
   for (const ShotNeed::State state : {failed, held, skipped, running, queued})
-    say(ShotNeed::state_names.at(static_cast<std::size_t>(state)),
-        shortened(describe_names(shot.needs, state), longest_list));
+    say(annals::name_of(state), shortened(describe_names(shot.needs, state), longest_list));
   for (const std::string& notice : describe(shot.latest.record.notices)) {
     if (!is_told_by_lists(notice)) say("notice", notice);
   }

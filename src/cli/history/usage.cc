@@ -179,7 +179,7 @@ class Survey {
       use.uid = static_cast<Uid>(frame.uid);
       use.account = frame.account;
       const double part = part_in_period(frame);
-      use.sum.add({1, frame.state == "failed" ? 1 : 0,
+      use.sum.add({1, frame.state == annals::FrameState::failed ? 1 : 0,
                    microseconds_in(part * frame.seconds) * static_cast<double>(frame.cores),
                    microseconds_in(part * frame.cpu_seconds)});
     });

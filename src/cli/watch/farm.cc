@@ -19,7 +19,8 @@ Farm::Job describe(const client::JobRow& row, observe::Census& census) {
                 .user = std::string(user_name(record.uid)),
                 .command = printable(record.command),
                 .state = row.waiting_for.empty() ? "running" : "waiting for " + printable(row.waiting_for),
-                .ended = record.ended.has_value(),
+                .ended = record.is_settled(),
+                .is_queued = record.state() == JobState::queued,
                 .age = std::chrono::duration_cast<std::chrono::seconds>((record.ended ? *record.ended : now) -
                                                                         record.started),
                 .share = census.jobs[record.id.number],
@@ -111,7 +112,8 @@ std::string remarks_on(const NodeRow& row, const room::Occupancy& occupancy) {
 }
 
 bool is_closed(const NodeRow& row, const room::Occupancy& occupancy) {
-  return !row.drain_reason.empty() || occupancy.short_of_memory.contains(row.node) ||
+  const bool lacks_folders = row.state != NodeState::down && !row.takes_work && row.capacity.awaits_folders;
+  return lacks_folders || !row.drain_reason.empty() || occupancy.short_of_memory.contains(row.node) ||
          occupancy.closures.contains(row.node);
 }
 

@@ -13,7 +13,7 @@ struct Farm {
     std::uint32_t id = 0;
     std::string name, user, command;
     std::string state;  // "running", what it is waiting for, or how it ended.
-    bool ended = false, failed = false;
+    bool ended = false, failed = false, is_queued = false;  // One that is to be run again has not `ended`.
     std::chrono::seconds age{};
     observe::JobShare share;
     Tally total;

@@ -29,7 +29,7 @@ Json page_of_frames(const JobsFrames& all, const FrameView& view) {
   std::map<std::string, std::size_t> counts;
   std::vector<const Frame*> chosen;
   for (const Frame& frame : all.frames) {
-    const std::string state = frame.reason == evicted ? evicted : frame.state;
+    const std::string state(frame.reason == evicted ? std::string_view(evicted) : name_of(frame.state));
     ++counts[state];
     if ((view.state.empty() || view.state == state) && is_found(frame, view.find)) chosen.push_back(&frame);
   }

@@ -34,6 +34,8 @@ std::string escaped(std::string_view label) {
   return text;
 }
 
+bool is_running(const Farm::Job& job) { return !job.ended && !job.is_queued; }
+
 class Exposition {
  public:
   void family(std::string_view name, std::string_view help) {
@@ -113,7 +115,7 @@ void expose_usage(const Farm& farm, Exposition& out) {
     }
   };
   using Job = const Farm::Job&;
-  by_user("jobs", "Running jobs", [](Job job) { return job.ended ? 0 : 1; });
+  by_user("jobs", "Running jobs", [](Job job) { return is_running(job) ? 1 : 0; });
   by_user_and_job("processes", "Processes", [](Job job) { return job.share.processes; });
   if (!farm.knows_use) return;
   by_user_and_job("needs_queued", "Needs that wait for room", [](Job job) { return job.activity.queued; });
@@ -189,7 +191,8 @@ std::string expose(const Farm& farm) {
   Exposition out;
   expose_nodes(farm, out);
   out.family("jobs", "Listed jobs in each state.");
-  out.sample("state", "running", std::ranges::count(farm.jobs, false, &Farm::Job::ended));
+  out.sample("state", "queued", std::ranges::count(farm.jobs, true, &Farm::Job::is_queued));
+  out.sample("state", "running", std::ranges::count_if(farm.jobs, is_running));
   out.sample("state", "ended", std::ranges::count(farm.jobs, true, &Farm::Job::ended));
   expose_usage(farm, out);
   expose_steering(farm, out);

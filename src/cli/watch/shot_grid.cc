@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "annals/json_text.h"
 #include "frames/names.h"
 
 namespace vproc::cli {
@@ -21,7 +22,7 @@ constexpr auto picture_types =
                                                                   {".avif", "image/avif"}});
 
 std::string grid_key_of(const ShotNeed& need) {
-  if (!need.last.name.empty()) return need.name();
+  if (!need.last.name.empty()) return annals::as_utf8(need.name());
   return need.last.need.empty() ? std::to_string(need.last.pid) : need.last.need;
 }
 
@@ -61,12 +62,12 @@ GridJson grid_of(const Shot& shot) {
     find()->second.push_back({parts.first, &need});
   }
   const JobRecord& job = shot.latest.record;
-  const std::optional<double> left = job.ended ? std::nullopt : estimate_seconds_left(shot.needs);
+  const std::optional<double> left = job.is_settled() ? std::nullopt : estimate_seconds_left(shot.needs);
   GridJson grid{{"latest", job.id.number},
-                {"ended", job.ended.has_value()},
+                {"ended", job.is_settled()},
                 {"eta_seconds", left ? GridJson(*left) : GridJson()},
                 {"waiting_for", shot.latest.waiting_for},
-                {"states", ShotNeed::state_names},
+                {"states", std::vector(ShotNeed::state_names.begin(), ShotNeed::state_names.end())},
                 {"layers", GridJson::array()},
                 {"gaps", GridJson::array()}};
   for (auto& [name, cells] : layers) grid["layers"].push_back(json_of_layer(name, std::move(cells)));

@@ -9,7 +9,7 @@
 
 #include "base/numbers.h"
 #include "cli/command.h"
-#include "cli/output_file.h"
+#include "cli/jobs_files.h"
 #include "cli/process_tree.h"
 #include "cli/requeue.h"
 #include "cli/table.h"
@@ -23,7 +23,6 @@
 #include "client/signals.h"
 #include "client/steer_job.h"
 #include "files/start_apart.h"
-#include "net/directory.h"
 #include "page.h"
 #include "room/devices.h"
 
@@ -33,7 +32,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 constexpr std::size_t events_kept = 60;
 constexpr std::size_t log_shown = 16 << 10, largest_picture = 64 << 20;
-constexpr Duration log_patience = 1s;
+constexpr Duration log_patience = 1s, reading_life = 5s;
 
 http::Response as_json(const Json& json) {
   return {200, json.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
@@ -107,26 +106,37 @@ Json json_of(const std::map<std::uint32_t, Group>& groups) {
   return rows;
 }
 
-// Reads the ends of files. One that is slow to come is given to the page's next question.
+// Reads the ends of files. One that is slow to come is given to the page's next question, if that comes soon
+// and is about the same `version`.
 class Tails {
  public:
   explicit Tails(std::size_t bytes) : bytes_(bytes) {}
 
-  net::Outcome<std::string> read(const std::string& path, Uid writer) {
-    auto& reading = under_way_[{path, writer}];
-    if (!reading.valid()) {
-      reading =
-          files::start_apart([path, writer, bytes = bytes_] { return OutputFile(path, writer).tail(bytes); });
-      std::ignore = reading.wait_for(log_patience);
+  net::Outcome<std::string> read(const net::Outcome<OutputFile>& file, const std::string& version) {
+    if (!file) return tl::unexpected(file.error());
+    std::erase_if(under_way_, [](const auto& entry) {
+      return entry.second.is_ready() && net::now() - entry.second.last_asked > reading_life;
+    });
+    const std::pair key(file->path(), version);
+    Reading& reading = under_way_[key];
+    reading.last_asked = net::now();
+    if (!reading.text.valid()) {
+      reading.text = files::start_apart([file = *file, bytes = bytes_] { return file.tail(bytes); });
+      std::ignore = reading.text.wait_for(log_patience);
     }
-    if (reading.wait_for(0s) != std::future_status::ready)
-      return net::failure("waiting for the server of " + path);
-    return under_way_.extract({path, writer}).mapped().get();
+    if (!reading.is_ready()) return net::failure("waiting for the server of " + file->path());
+    return under_way_.extract(key).mapped().text.get();
   }
 
  private:
+  struct Reading {
+    std::future<net::Outcome<std::string>> text;
+    Instant last_asked;
+    bool is_ready() const { return text.wait_for(0s) == std::future_status::ready; }
+  };
+
   std::size_t bytes_;
-  std::map<std::pair<std::string, Uid>, std::future<net::Outcome<std::string>>> under_way_;
+  std::map<std::pair<std::string, std::string>, Reading> under_way_;
 };
 
 std::string text_or_error(const net::Outcome<std::string>& text) { return text ? *text : text.error(); }
@@ -134,8 +144,7 @@ std::string text_or_error(const net::Outcome<std::string>& text) { return text ?
 Json details_of(const JobRecord& job, Tails& tails) {
   Json details{{"notices", describe(job.notices)}, {"output", job.output}};
   if (job.output.empty()) return details;
-  const auto objection = objection_to_reading(job.output, job.output_host);
-  details["log"] = objection ? *objection : text_or_error(tails.read(job.output, job.uid));
+  details["log"] = text_or_error(tails.read(output_of(job), std::to_string(job.id.number)));
   return details;
 }
 
@@ -145,7 +154,7 @@ class Dashboard {
       : client_(client),
         frames_(client, [](client::Client& cluster,
                            JobId job) { return frames_of(cluster, job, /*with_queued=*/true); }),
-        shots_(client, read_shot) {
+        shots_(client, read_shot_in_detail) {
     std::random_device entropy;
     token_ = fmt::format("{:08x}{:08x}{:08x}{:08x}", entropy(), entropy(), entropy(), entropy());
   }
@@ -294,15 +303,12 @@ class Dashboard {
   // With our own rights, and only a file that the job's user can have written.
   void read_file_of(const annals::Frame& frame, const std::string& path, Tails& tails,
                     const std::function<void(const net::Outcome<std::string>&)>& then) {
-    client_.start(
-        client::FindJobsFile{path}, [=, &tails](const client::Answer<client::FindJobsFile::Reply>& file) {
-          if (!file) return then(net::failure(file.error().message));
-          const bool ran_here = frame.node && net::Directory::for_client().find(NodeId(*frame.node));
-          if (!file->path.empty() && (ran_here || !file->is_machines_own))
-            return then(tails.read(file->path, Uid(frame.uid)));
-          then(net::failure(
-              printable(fmt::format("{} is {}'s own, and cannot be read from here", path, frame.machine))));
-        });
+    client_.start(client::FindJobsFile{path},
+                  [=, &tails](const client::Answer<client::FindJobsFile::Reply>& file) {
+                    if (!file) return then(net::failure(file.error().message));
+                    then(tails.read(file_of(frame, path, *file),
+                                    fmt::format("{} {} {}", frame.job, frame.pid, frame.ended)));
+                  });
   }
 
   void show_shot(const http::Request& request, const http::Respond& respond) {

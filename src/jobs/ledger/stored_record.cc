@@ -133,6 +133,7 @@ constexpr auto fields<JobRecord> = std::tuple{
     Field{222, &JobRecord::recalled_code},
     Field{230, &JobRecord::counts_losses},
     Field{231, &JobRecord::has_lost_work},
+    Field{260, &JobRecord::output_as_named},
 };
 
 }  // namespace vproc::stored
