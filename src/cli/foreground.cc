@@ -355,7 +355,8 @@ void Foreground::on_attached(const client::Attached& attached) {
   if (!attached_once_ && !output_file_ && !attached.output.empty()) {
     const auto objection = objection_to_reading(attached.output, attached.output_host);
     if (objection) warn("the job's output is not shown, since " + *objection);
-    if (!objection) output_file_.emplace(attached.output, attached.user);
+    if (!objection)
+      output_file_.emplace(OutputFile(attached.output, attached.user, attached.output_as_named));
     follow_output();
   }
   if (!attached_once_ && attached.output.empty() && may_close_output())

@@ -63,7 +63,7 @@ class OutputFile {
 // Copies to stdout what a file gains from now on. Neither a file server nor the reader can hold it up.
 class FollowedFile {
  public:
-  FollowedFile(std::string path, Uid writer) : file_(std::move(path), writer) {}
+  explicit FollowedFile(OutputFile file) : file_(std::move(file)) {}
 
   // Begins a copy, unless one is still under way. A failure may be that of an earlier one.
   net::Outcome<> copy();

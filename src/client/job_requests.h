@@ -51,6 +51,7 @@ struct Attached {  // The job's streams lead to this connection.
   std::string output;       // Unless this is empty, its stdout and stderr lead to this file instead.
   std::string output_host;  // As in JobRecord.
   Uid user{};
+  std::string output_as_named;  // As in JobRecord.
 };
 struct StreamFrame {  // Between ClientStreams and Streams. From the client it is a notice.
   static constexpr std::string_view name = "streams";

@@ -190,7 +190,7 @@ Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
 // where their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
 void AttachedClients::admit(const Session& session, const JobRecord& job, const JobCall& call) {
   Client& taken = *(attachments_[&session] = std::unique_ptr<Client>(new Client{ledger_, job, call}));
-  call.send(client::Attached{job.id, job.grace, job.output, job.output_host, job.uid});
+  call.send(client::Attached{job.id, job.grace, job.output, job.output_host, job.uid, job.output_as_named});
   call.on_abandoned([this, &session] { vacate(session); });
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, &taken](Result<JobRecord> ended) {
     if (ended) {

@@ -145,7 +145,9 @@ void JobKills::on_record(const CallPtr& call, JobRecord record, bool may_toggle)
   const bool has_place = ends_job(signal) ? noted < JobRecord::most_calls_kept
                                           : is_named(call->id, signal) && record.resumes % 2 == 0 &&
                                                 noted < JobRecord::most_calls_kept / 2;
-  const bool is_news = has_place && record.is_resumable() && is_permitted && !is_noted;
+  // A repeat may come after a resume, or after the job's name has passed to another.
+  const bool may_go_astray = record.is_resumable() || (!record.name.empty() && is_named(call->id, signal));
+  const bool is_news = has_place && may_go_astray && is_permitted && !is_noted;
   if (is_news) {
     record.told_to_end_by.ensure().insert(name);
     call->noted_on = record.id;

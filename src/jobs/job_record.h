@@ -141,7 +141,7 @@ struct JobRecord {
   Box<ModelsPrograms> programs;      // Of this attempt and the earlier ones.
   Box<UsersGroups> resumers_groups;  // If its own user was the last to ask for a successor.
   // Hashes of the calls that have told it to end, and of other signals that have their callers' own IDs, if
-  // it can be resumed. Their repeats spare that successor.
+  // it can be resumed or has a name. Their repeats spare that successor, or the next job of that name.
   Box<std::set<std::uint64_t>> told_to_end_by;
   // A need that a later attempt may skip had the client's file as its output, so that must not be cut back.
   bool has_lasting_output = false;
