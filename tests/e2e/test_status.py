@@ -183,7 +183,7 @@ class Status(ShotTest):
         running = self.cluster.ask("frames")
         self.assertEqual(sorted((row["job"], row["name"]) for row in running), [(job, "g.2"), (job, "g.3")])
         self.assertEqual(len(self.cluster.ask("frames", "--machine", running[0]["machine"])), 2)
-        self.assertRan(self.cluster.vp("frames", "--machine", "elsewhere"), 1, "", "no machine 'elsewhere'")
+        self.assertRan(self.cluster.vp("frames", "--machine", "elsewhere"), 1, "", "no machine is called 'elsewhere'")
         follower = self.start("logs", "-f", job, "g.2,50-60")
         self.assertEqual(follower.line(), "began 2")
         self.write("g.go", "")
