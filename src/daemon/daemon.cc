@@ -219,7 +219,9 @@ MembershipThread::Hooks Daemon::membership_hooks() {
   };
   hooks.lease_extended = [this](bool had_lapsed) {
     if (had_lapsed) thawed_at_ = timers_.now();
-    if (services_) services_->node().roster().set_late(membership_->load_hints().late.unpack());
+    const NodeSet late = membership_->load_hints().late.unpack();
+    peers_.set_late(late);
+    if (services_) services_->node().roster().set_late(late);
     fencing_.extend_lease(membership_->lease_end());
   };
   hooks.suspects_changed = [this](const NodeSet& suspects) {

@@ -54,7 +54,7 @@ struct Peers::Line final : Connection::Owner {
   Instant used{};
   std::optional<Instant> dialed;  // By us.
   std::optional<Blockages::Trouble> trouble;
-  bool awaits_reception = false, owes_welcome = false;
+  bool awaits_reception = false, owes_welcome = false, is_patient = false;
 };
 
 Peers::Peers(Poller& poller, NodeId self, const Credentials& credentials, PeerHooks hooks,
@@ -128,6 +128,7 @@ Peers::Line* Peers::dial(NodeId to) {
   line.connection = std::make_shared<Connection>(poller_, std::move(socket),
                                                  route->local ? nullptr : Tls::client(key_name_, key_), line);
   line.connection->channel().limit_frames(longest_packet);
+  set_patience(line);
   line.connection->channel().queue(encode(Hello{.caller = NodeHello{self_, to, cluster_}}));
   unflushed_.push_back(line.connection);
   return chosen_[number_of(to)] = &line;
@@ -139,12 +140,24 @@ void Peers::adopt(std::shared_ptr<Connection> connection, NodeId from) {
   line.connection->serve(line);
   line.connection->channel().limit_frames(longest_packet);
   line.owes_welcome = true;
+  set_patience(line);
 
   // A peer that dials has given up any older connection, unless we dialed at the same moment. Then both of
   // us choose the lower node's.
   Line*& chosen = chosen_[number_of(from)];
   const bool crossed = chosen != nullptr && chosen->dialed && line.used - *chosen->dialed < 1s;
   if (!crossed || from < self_) chosen = &line;
+}
+
+void Peers::set_late(const std::bitset<max_node + 1>& late) {
+  if (std::exchange(late_, late) == late) return;
+  for (Line& line : lines_) set_patience(line);
+}
+
+void Peers::set_patience(Line& line) const {
+  const bool is_late = late_[number_of(line.node)] || late_[number_of(self_)];
+  if (std::exchange(line.is_patient, is_late) != is_late)
+    expect_queues(line.connection->channel().fd(), is_late);
 }
 
 bool Peers::is_connected(NodeId node) const {

@@ -47,6 +47,8 @@ class Peers {
   void flush();
   void adopt(std::shared_ptr<Connection> connection, NodeId from);
   void disconnect_if(const std::function<bool(NodeId)>& condition);
+  // The nodes whose packets wait in long queues, which may include this one. Their connections get more time.
+  void set_late(const std::bitset<max_node + 1>& late);
   bool is_connected(NodeId node) const;
   // Whether what we send arrives at its machine, as far as the kernel knows.
   bool reaches(NodeId node);
@@ -62,6 +64,7 @@ class Peers {
   Line* line_to(NodeId node);
   Line* dial(NodeId to);
   bool is_blocked(Line& line);
+  void set_patience(Line& line) const;
   Line& add_line(NodeId node);
   void remove(Line& line);
   void close_idle();
@@ -78,6 +81,7 @@ class Peers {
   std::vector<std::uint16_t> line_counts_;  // By node.
   std::bitset<max_node + 1> failed_;        // The latest connection was refused, or timed out.
   std::vector<std::shared_ptr<Connection>> unflushed_;
+  std::bitset<max_node + 1> late_;
   Blockages blockages_;
   Timer idle_timer_;
 };

@@ -31,8 +31,7 @@ void set_option(const Fd& socket, int level, int name, int value) {
 Fd open_tcp(const Address& address) {
   Fd socket = open_socket(address.data()->sa_family, SOCK_STREAM);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // TCP's own back-off would keep a link silent long after it has healed. A fresh connection does not.
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
+  expect_queues(socket.get(), false);
   return socket;
 }
 
@@ -149,6 +148,11 @@ Progress progress_of(int fd) {
   socklen_t size = sizeof info;
   if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   return {info.tcpi_state != established, info.tcpi_retransmits != 0, info.tcpi_bytes_acked, info.tcpi_pmtu};
+}
+
+void expect_queues(int fd, bool are_long) {
+  const int milliseconds = are_long ? 30'000 : 5'000;
+  ::setsockopt(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds);
 }
 
 void keep_warm(const Fd& socket) {

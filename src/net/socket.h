@@ -50,6 +50,10 @@ struct Progress {
 };
 // As the kernel knows it. A Unix socket has the defaults.
 Progress progress_of(int fd);
+// A connection is given up once it has made no progress for 5 s, since TCP's own back-off would keep it
+// silent long after its link has healed. Behind a long queue a fresh one would only do worse, so there it has
+// 30 s.
+void expect_queues(int fd, bool are_long);
 // So that no firewall forgets an idle TCP connection.
 void keep_warm(const Fd& socket);
 // For a TCP connection that has ended: whether it was never made, or its last bytes never arrived.
