@@ -107,7 +107,10 @@ void Interrupts::on_roll(Grace& grace, Result<> answer) {
 
   const Duration took = timers_.now() - grace.roll_began;
   grace.slowest_roll = std::max(grace.slowest_roll, took);
-  if (took >= slow_roll && grace.stopped_for < longest_stop(grace.slowest_roll)) {
+  // The job's last lines and statuses may wait at a late node that has none of its processes.
+  const bool is_any_late = std::ranges::any_of(
+      roster_.view().members, [this](const Member& member) { return roster_.is_late(member.node); });
+  if ((took >= slow_roll || is_any_late) && grace.stopped_for < longest_stop(grace.slowest_roll)) {
     RARE("a silent node stops the grace");
     grace.stopped_for += slice + took;
   } else {
