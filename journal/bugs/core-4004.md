@@ -8,6 +8,6 @@ A signal that a `vsh` script traps is lost if it comes during another trap that 
 
 **Fix.** `exit` gives way too, except to the signals whose traps are running. Otherwise `trap 'kill 0; exit' TERM` would run 64 times.
 
-**What remains,** by reading. A trap that ends the shell by `set -e` does not give way, since that step cannot be taken again.
+The same under `set -e` is [core-9904](core-9904.md).
 
 **Test.** `trapped-signal-is-not-lost-when-an-earlier-trap-exits`.

@@ -3,6 +3,7 @@
 
 #include "shell/builtins/builtin.h"
 #include "shell/builtins/job_operands.h"
+#include "shell/run/traps.h"
 
 namespace vproc::shell {
 namespace {
@@ -121,8 +122,12 @@ Outcome wait(Invocation& call) {
   }
   if (variable) process.unset(*variable);
   if (is_interrupted(process)) return go_on_waiting(process);
-  if (next) return wait_for_next(call, variable);
-  return call.operands.empty() ? wait_for_all(process) : wait_for_each(call);
+  const Outcome outcome = next                    ? wait_for_next(call, variable)
+                          : call.operands.empty() ? wait_for_all(process)
+                                                  : wait_for_each(call);
+  if (outcome.kind == Outcome::Kind::finished && process.state.due_signal == 0)
+    allow_more_traps(process.state, std::nullopt);
+  return outcome;
 }
 
 Outcome jobs(Invocation& call) {

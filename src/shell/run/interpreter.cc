@@ -40,8 +40,10 @@ Flow check(Process& process, const Instruction& instruction) {
   }
   if (state.status == 0 || !process.has(Option::errexit) || state.tested ||
       instruction.has(Instruction::tested)) {
+    allow_more_traps(state, 1);
     return Flow::next;
   }
+  give_way_to_traps(process, ~signals_in_traps(state));
   exit_shell(process, state.status);
   return Flow::again;
 }
@@ -196,7 +198,10 @@ Flow step(Process& process) {
   const State& state = process.state;
   if (state.ahead || is_unconfirmed(state.status)) confirm_if_needed(process);
   if (!process.scratch().effects.empty()) return apply_effect(process);
-  if (state.foreground != nullptr) return await_foreground(process);
+  if (state.foreground != nullptr) {
+    allow_more_traps(process.state, std::nullopt);
+    return await_foreground(process);
+  }
   if (state.at.code != nullptr) return run_instruction(process);
   return state.started ? resume_frame(process) : start_shell(process);
 }

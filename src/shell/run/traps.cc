@@ -131,6 +131,13 @@ void give_way_to_traps(Process& process, SignalMask signals) {
 
 bool is_done_with_traps(const State& state) { return state.is_exiting && state.traps_left == 0U; }
 
+void allow_more_traps(State& state, std::optional<std::uint32_t> count) {
+  if (!state.is_exiting || state.frames.empty() || std::ranges::any_of(state.frames, is_signals_trap)) return;
+  if (count && !is_done_with_traps(state)) return;
+  state.traps_left = count;
+  state.in_handler = false;
+}
+
 bool is_signals_trap(const Frame& frame) {
   const auto* handler = std::get_if<Handler>(&frame);
   return handler != nullptr && handler->signal != 0;
