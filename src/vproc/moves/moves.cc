@@ -73,7 +73,9 @@ Moves::Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks
 
 std::optional<request::Answer> Moves::objection(const Resident& process, const request::Move& request) const {
   if (!may_control(request.caller, process.job().uid)) return request::Answer{Error::not_permitted};
-  if (request.to == roster_.here()) return request::Answer{};
+  const bool is_for_attempt =
+      request.is_by_hand && !process.is_tenant() && process.pproc && process.pproc->attempt() != 0;
+  if (request.to == roster_.here() && !is_for_attempt) return request::Answer{};
   const Member* member = roster_.find(request.to);
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
   if (request.since != 0 && request.since != member->since)
