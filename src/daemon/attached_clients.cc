@@ -321,7 +321,8 @@ void AttachedClients::take_over(const Session& session, const Attacher& client, 
 // it.
 void AttachedClients::continue_if_suspended(const JobRecord& job) {
   if (!job.client.has_stopped_job) return;
-  const Kill kill{.target = Scope::of(job.id), .info = {.signal = SIGCONT, .uid = job.uid}};
+  const Kill kill{.target = Scope::of(job.id),
+                  .info = {.signal = SIGCONT, .uid = job.uid, .is_suspension = true}};
   kills_.kill(request_named(std::string_view("continue"), job.id, job.client), kill, [](Result<>) {});
 }
 

@@ -70,8 +70,8 @@ void kill(Kernel& kernel, Reruns& reruns, KillTargets& targets, const Session& s
   const RequestId id = owned_by(session.caller().uid, request.id);
   const SignalInfo info{.signal = request.signal,
                         .uid = sender_of(session, request.target),
-                        .is_suspension = request.signal == SIGSTOP && session.own_job &&
-                                         request.target == Scope::of(*session.own_job),
+                        .is_suspension = (request.signal == SIGSTOP || request.signal == SIGCONT) &&
+                                         session.own_job && request.target == Scope::of(*session.own_job),
                         .is_from_operator = session.is_operator() && !session.own_job};
   // A stop by Ctrl-Z is recorded by the job's first process, which may have gone by the time of `fg`.
   const bool affects_rerun = may_stand_for_job(session, request.target) &&

@@ -202,7 +202,9 @@ void LoneNode::signal_subshells(int signal) {
 
 void LoneNode::kill(Scope target, int signal) {
   const SignalInfo info{
-      .signal = static_cast<std::uint8_t>(signal), .uid = job_.uid, .is_suspension = signal == SIGSTOP};
+      .signal = static_cast<std::uint8_t>(signal),
+      .uid = job_.uid,
+      .is_suspension = signal == SIGSTOP || (signal == SIGCONT && target == Scope::of(job_.id))};
   node_.kernel().kill({signal_caller + ++kills_, 1}, {target, info}, [](Result<>) {});
 }
 

@@ -46,6 +46,12 @@ bool may_reach_parent(const Pvproc& pv, SignalInfo::Audience audience) {
          (audience == SignalInfo::Audience::group && pv.parent.pgid == pv.pgid);
 }
 
+// By a SIGSTOP for it or its group. On Linux, neither Ctrl-Z nor `fg` would reach that group.
+bool is_paused_apart(const Pvproc& pv) {
+  return pv.sigstop && *pv.sigstop != SignalInfo::Audience::wider &&
+         pv.pgid != group_led_by(leader_of(pv.job));
+}
+
 }  // namespace
 
 Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks& hooks, Scheduler& scheduler,
@@ -93,7 +99,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (info.is_from_operator && info.uid != target.job().uid)
     job_notices_.add_for(target, notice_of_operators_signal(info.uid, info.signal));
   if (info.signal == SIGKILL) exits_.on_sigkill(target);
-  if (target.state.has_died()) return;
+  if (target.state.has_died() || (info.is_suspension && is_paused_apart(target.pv))) return;
   if ((bit_of(info.signal) & orders_to_end & ~target.pv.ignored) != 0 &&
       info.sender != target.pv.pid.number) {
     target.pv.was_told_to_end = true;

@@ -41,11 +41,9 @@ Stops::Change& Stops::change_of(Pid pid) {
 }
 
 void Stops::begin(Resident& process, int signal, bool as_anchor, bool suspension) {
-  if (process.pv.is_suspended && !suspension && !process.state.has_died()) {
-    process.pv.is_suspended = false;
-    report_stop(process);
-  }
-  if (process.pv.stopped_by != 0 || process.state.has_died()) return;
+  // A real stop takes the place of a suspension, and is decided as any other is.
+  const bool replaces_suspension = process.pv.is_suspended && !suspension;
+  if ((process.pv.stopped_by != 0 && !replaces_suspension) || process.state.has_died()) return;
   Change& change = change_of(process.pv.pid);
   // The parent was alive when it sent the signal, and so anchored the group then, unless the process had
   // already changed group by itself.

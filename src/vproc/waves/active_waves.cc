@@ -248,7 +248,8 @@ void ActiveWaves::note_standing(Active& active, const Resident& member) {
   if (!active.wave.is<purpose::SeekAnchor>()) return;
   auto& found = active.findings.as<AnchorFindings>();
   found.anchored |= member.claims_as(Role::anchor);
-  found.owed_hang_up |= member.pv.owed_hang_up && !member.state.has_died();
+  // Whoever has suspended the job will continue it, orphaned or not.
+  found.owed_hang_up |= member.pv.owed_hang_up && !member.pv.is_suspended && !member.state.has_died();
 }
 
 // A zombie may be in a group that its parent is not in, but never in another job.
