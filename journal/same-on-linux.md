@@ -24,7 +24,7 @@ A SIGUSR1 to it kills it and leaves its command running, where `need` passes it 
 ## It holds, but breaks a promise, and stays a known issue
 
 **programs-1102.** Linux too gives USR1, USR2, USR1 when the first handler is still running: `later-signal-passes-one-that-a-slow-handler-blocks-as-on-linux`. There the handler waits for USR2, so to keep the order would hang it.
-That argument does not cover a handler that masks both signals. For that form only the likeness to Linux holds, which gives the lower number first.
+That argument does not cover a handler that masks both signals, or one that a broken link holds up. [Those forms are mended](handlers-own-time.md).
 
 ## They do not hold, and stay known issues
 

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
+#include "native/process/hindrance.h"
 #include "native/process/process.h"
 
 namespace vproc::native {
@@ -24,6 +25,10 @@ constexpr Duration most_used_between_looks = 4ms;
 // A handler may sleep in a harmless call, leave by longjmp, or wait for the signal that it masks.
 constexpr Duration longest_wait = 1s, wait_of_fatal_signal = 100ms;
 constexpr Duration longest_poll = 100ms;
+// A write that waits for a slow reader looks like one behind a broken link. The first of these outlasts a
+// link between nodes, and the second a client's.
+constexpr Duration wait_of_order_to_end = 10s, longest_write = 120s;
+constexpr SignalMask orders_to_end = bit_of(SIGTERM) | bit_of(SIGHUP) | bit_of(SIGQUIT);
 
 Duration processor_time(pid_t process) {
   clockid_t clock = 0;
@@ -68,6 +73,37 @@ bool has_fatal(SignalMask signals, const procfs::ThreadStatus& status) {
     if ((signals & bit_of(signal)) != 0 && default_action(signal) == DefaultAction::terminate) return true;
   }
   return false;
+}
+
+// Those of the core's signals that would have an effect now.
+SignalMask effective_signals(const Process& process, const procfs::ThreadStatus& status) {
+  SignalMask signals = process.self().pending() & ~status.blocked;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if (is_ignored(signal, status)) signals &= ~bit_of(signal);
+  }
+  return signals;
+}
+
+// Whether the handler's delay, which has lasted for `age`, is no reason to let later signals pass it. Ctrl-C
+// waits for no link or file server, and nor does a signal that will end or stop the program by default.
+bool is_excused(const Process& process, const Thread& handler, const procfs::ThreadStatus& status,
+                Duration age) {
+  const SignalMask due = effective_signals(process, status);
+  if ((due & (~status.caught | bit_of(SIGINT))) != 0) return false;
+  if ((due & orders_to_end) != 0 && age >= wait_of_order_to_end) return false;
+  const Hindrance hindrance = hindrance_of(process, handler, status);
+  return hindrance == Hindrance::held || (hindrance == Hindrance::writing && age < longest_write);
+}
+
+// A handler that masks every waiting signal can learn of one only by looking for it. One that masks no more
+// than its own keeps no other back, and may have left by longjmp.
+bool masks_all(const Process& process, const procfs::ThreadStatus& status, SignalMask outer_mask) {
+  return std::popcount(status.blocked & ~outer_mask) > 1 && !process.traits.uses_signalfd &&
+         effective_signals(process, status) == 0;
+}
+
+bool looks_for_signals(const Registers& call) {
+  return call.call() == SYS_rt_sigpending || call.call() == SYS_rt_sigtimedwait;
 }
 
 // They travel as the signal's value, which is all that a signalfd passes on.
@@ -280,7 +316,8 @@ bool SignalGate::comes_before(const Thread& thread, const Registers& call) {
   if (!keeps_back() || is_harmless(process_, thread.tracee, call)) return false;
   end_turn_of(thread);
   const SignalMask at_stake = signals_at_stake(process_, thread.tracee, call) & process_.self().pending();
-  if (state_.is_next_masked && at_stake == 0) return false;  // The wait for it goes on by the clock.
+  const bool has_looked_enough = looks_for_signals(call) && waited_ >= longest_wait;
+  if (state_.is_next_masked && at_stake == 0 && !has_looked_enough) return false;  // The wait for it goes on.
   if (state_.is_next_masked) forget_handlers();
   deliver();
   if (state_.sent != 0 || (state_.turn != 0 && process_.self().pending() != 0)) return true;
@@ -320,14 +357,19 @@ procfs::ThreadStatus SignalGate::read_status() const {
 }
 
 // A signal that is sent before the last one's handler has begun nests inside it, and so overtakes it. Hence
-// we are patient only for as long as the program could have got on: not while it starved, or we were paused.
+// we are patient only for as long as the program could have got on: not while it starved or was hindered, or
+// we were paused.
 Duration SignalGate::count_wait(const procfs::ThreadStatus& status) {
   const Instant now = process_.services().timers.now();
   const Duration step = std::min(now - std::exchange(looked_at_, now), 2 * longest_poll);
   const Duration used = time_used_for(process_, state_);
   used_before_turn_ += std::max<Duration>(used - processor_used_ - most_used_between_looks, {});
-  if (std::exchange(processor_used_, used) != used || status.state != 'R') waited_ += step;
-  return waited_;
+  if (std::exchange(processor_used_, used) == used) {
+    const Thread* handler = state_.depth != 0 ? process_.find_thread(state_.thread) : nullptr;
+    if (status.state == 'R' || (handler != nullptr && is_excused(process_, *handler, status, now - since_)))
+      return waited_;
+  }
+  return waited_ += step;
 }
 
 procfs::ThreadStatus SignalGate::status_of(const Thread& thread, const procfs::ThreadStatus& of_all) const {
@@ -351,9 +393,10 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
     if (!blocked && (pending || age < longest_wait)) return true;
     state_.sent = 0;
   }
-  if (handler == nullptr || age >= longest_wait) forget_handlers();
+  const bool is_late = age >= longest_wait;
+  if (handler == nullptr || (is_late && !masks_all(process_, status, state_.outer_mask))) forget_handlers();
   const bool is_fatal_due = age >= wait_of_fatal_signal && has_fatal(process_.self().pending(), status);
-  if (is_fatal_due || processor_used_ - used_before_turn_ >= longest_turn) state_.turn = 0;
+  if (is_late || is_fatal_due || processor_used_ - used_before_turn_ >= longest_turn) state_.turn = 0;
   return state_.turn != 0;
 }
 
@@ -485,6 +528,9 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   siginfo_t info = thread.tracee.signal_info();
   take_details(info);
   if (signal == SIGSTOP && may_be_fences(info, process_)) {
+    // Anybody may have continued this agent, so the thread stays stopped until the daemon answers, which it
+    // does only while it has a lease.
+    process_.self().confirm_handling();
     restore_sigcont(thread);
     return Fate::dropped;
   }

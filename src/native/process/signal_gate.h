@@ -4,12 +4,11 @@
 // So sigprocmask and sigsuspend need no trap. The kernel would merge and reorder signals, so:
 //
 // 1. The next is sent only when the last one's handler has had its *turn*. That ends when the handler
-// returns,
-//    has computed for 10 ms, or makes a call that is not known to be harmless: see `is_harmless`.
+//    returns, has computed for 10 ms, or makes a call that is not known to be harmless: see `is_harmless`.
 // 2. While a signal waits for a turn, no thread makes any but a harmless call. The signal comes first.
-// 3. One that a running handler masks waits for it, and keeps later ones back, for a second at most. An exit,
-// an exec or a
-//    fatal signal ends that wait.
+// 3. One that a running handler masks waits for it, and keeps later ones back. An exit, an exec or a fatal
+//    signal ends that wait. So does a second of the handler's own time (see hindrance.h), if it could be
+//    waiting for a later signal.
 #pragma once
 
 #include <signal.h>

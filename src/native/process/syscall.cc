@@ -89,6 +89,7 @@ void Syscall::doze() {
   if (state_ != State::trapped) return;
   has_dozed_ = true;
   rewritten.set_call(SYS_pause);
+  rewritten.set_arg(5, number());  // So that /proc shows which call this stands for: see hindrance.cc.
   start();
 }
 

@@ -215,9 +215,10 @@ void Thread::note_news() {
                may_have_news(registers, registers.result());
 }
 
-// Even a harmless call may fail because its signal has ended another process.
+// Even a harmless call may fail because its signal has ended another process. But a pipe never could seek,
+// and dprintf tries that before each write.
 bool Thread::may_have_news(const Registers& call, long result) const {
-  const bool has_failed = result < 0 && !is_restart(result);
+  const bool has_failed = result < 0 && !is_restart(result) && result != -ESPIPE;
   return process_.signals().keeps_back() && (has_failed || !is_harmless(process_, tracee, call));
 }
 
