@@ -10,6 +10,6 @@ Found by an independent test of the operator's tools.
 
 **Elsewhere.** By reading: `/var/tmp`, and locks in both. On NFS the daemon's namespace has its own mount of `scratch`, so jobs' `TMPDIR`, receipts and checkpoints may stay on the old server too.
 
-**Fix.** A daemon notes the origin and the inode of the `scratch` whose `/tmp` it has, and starts again when the declared one differs, as [operator-9711](operator-9711.md) describes.
+**Fix.** A daemon notes the origin and the inode of the `scratch` whose `/tmp` it has, and starts again when the declared one differs, as [operator-9711](operator-9711.md) describes. That alone passed only half of 20 runs: a mount was known by its ID and device, which the new one took over. It is now known by its source and root too.
 
 **Test.** `tmp-is-one-folder-after-scratch-has-moved`.

@@ -77,7 +77,7 @@ void FolderWatch::declare(FolderSettings settings) {
 FolderWatch::MountKey FolderWatch::mount_of(const std::string& path) const {
   const mounts::Mount* automounter = mounts::automounter_of(path, mounts_);
   const mounts::Mount* mount = automounter != nullptr ? automounter : mounts::mount_holding(path, mounts_);
-  return mount != nullptr ? MountKey(mount->id, mount->device) : MountKey();
+  return mount != nullptr ? MountKey(mount->id, mount->device, mount->source, mount->root) : MountKey();
 }
 
 void FolderWatch::review(const std::string& path, Folder& folder) {

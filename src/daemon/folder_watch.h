@@ -46,7 +46,8 @@ class FolderWatch {
   const std::set<std::string>& undeclared() const { return undeclared_; }
 
  private:
-  using MountKey = std::pair<std::uint64_t, std::uint64_t>;  // Its ID, which is soon reused, and its device.
+  // Its ID and its device, both of which are soon reused, and its source and root.
+  using MountKey = std::tuple<std::uint64_t, std::uint64_t, std::string, std::string>;
   using Seen = OrErrno<mounts::FolderSighting>;
   struct Folder {
     likeness::SharedFolder declared;
