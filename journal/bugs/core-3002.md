@@ -12,3 +12,5 @@ And signals that crossed in nested needs waited for each other. A mend must give
 **Tests.** `launcher-gets-the-signal-that-its-retried-need-sends-it`, `retried-need-does-not-get-the-signal-that-it-sent-its-parent`.
 
 **Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `retried-need-stands-between-as-timeout-does` asserts what is promised, in place of `retried-need-does-not-get-the-signal-that-it-sent-its-parent`, `launcher-gets-the-signal-that-its-retried-need-sends-it`.
+
+**Open again.** A stated limit is no fix, so those cases are back, and are expected to fail.

@@ -9,3 +9,5 @@ After `need --retry 1 timeout 60 render &`, or the same with `setsid`, `kill -- 
 **Test.** `kill-reaches-the-group-that-a-retried-need-has-made`.
 
 **Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `retried-need-stands-between-as-timeout-does` asserts what is promised, in place of `kill-reaches-the-group-that-a-retried-need-has-made`.
+
+**Open again.** A stated limit is no fix, so those cases are back, and are expected to fail.

@@ -9,3 +9,5 @@ Under `need --retry`, `PR_SET_PDEATHSIG` does not fire when the launcher ends, s
 **Test.** `retried-need-gets-its-parent-death-signal`.
 
 **Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `retried-need-stands-between-as-timeout-does` asserts what is promised, in place of `retried-need-gets-its-parent-death-signal`.
+
+**Open again.** A stated limit is no fix, so those cases are back, and are expected to fail.

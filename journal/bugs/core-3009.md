@@ -9,3 +9,5 @@ Under `need --retry`, a signal arrives with the wrong sender, and a SIGCHLD from
 **Test.** `signal-through-a-retried-need-keeps-its-sender`, `sigchld-from-kill-reaches-a-retried-need`.
 
 **Ended as a stated limit,** which is no fix: [it is the same on Linux](../same-on-linux.md). `retried-need-stands-between-as-timeout-does` asserts what is promised, in place of `signal-through-a-retried-need-keeps-its-sender`, `sigchld-from-kill-reaches-a-retried-need`.
+
+**Open again.** A stated limit is no fix, so those cases are back, and are expected to fail.
