@@ -24,3 +24,11 @@ and the daemon's order to close the read end came 7 and 22 ms *after* the status
 [streams-8900](streams-8900.md) does that: the case prints nothing, but the counts of what its 40 readers have read join the job's backlog, and a close waits behind that.
 
 **Wrong guesses.** The thread that closes pipes for the agent is waited for, however little processor it gets. The patience with a leaver never ran out.
+
+**What is left.** On three overloaded cores the case failed in 2 of about 105 runs before that fix, and in 4 of about 290 after it, the last two while the machine's load passed 400. Logs of three of those four show two further forms.
+
+- *A far reader's end is given back late,* once. Its daemon let the end go 14 ms after the exit, with nothing put off. So the agent had not found the proxy closed when it told of the exit. Why is not shown.
+- *The daemon's own end is closed in time, and writes succeed for 0.3 to 0.9 s more,* twice, on several pipes at once. That fits leavers that the kernel had kept asleep for over a second while it compacted memory, so that `wait` gave them up. Those runs did not log leavers.
+  A leaver could close its pipes before it is killed, and then nothing need wait for it. That has not been tried.
+
+Both are open, and have no test that shows them for certain.
