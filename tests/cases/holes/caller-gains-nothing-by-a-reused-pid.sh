@@ -21,7 +21,7 @@ int main(int count, char** words) {
   wait(NULL);
   while (count == 2 && access("go", F_OK) != 0) usleep(10000);
   char answer[4096];
-  send(line, "\4\0\0\0\13\0\0\1", 8, MSG_NOSIGNAL);  // A client's greeting, which asks for a ticket.
+  send(line, "\4\0\0\0\14\0\0\1", 8, MSG_NOSIGNAL);  // A client's greeting, which asks for a ticket.
   int length = recv(line, answer, sizeof answer, 0);
   puts(length <= 4 ? "nothing" : length > 40 && answer[4] == 1 ? "ticket" : "no ticket");
 }

@@ -8,7 +8,7 @@ bystander
 cat >client.py <<'END'
 import os, resource, socket, struct, sys, time
 resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
-VERSION = 10
+VERSION = 11
 def varint(n): return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
 def encode(*values): return b"".join(varint(v) if isinstance(v, int) else varint(len(v)) + v for v in values)
 def frame(payload): return struct.pack("<I", len(payload)) + payload
@@ -22,7 +22,7 @@ def connect(number):
     return node
 needs = [b"p%d:" % i + b" -c 1" * 203 for i in range(int(sys.argv[1]))]
 launch = encode(3, b"vsh", b"-c", b"migrate 3 && sleep 1000", 1, b"PATH=/mnt/bin:/usr/bin:/bin", b"/mnt", 0o22, 0, 0, b"", 0, 0)
-rest = encode(0, b"", 0, b"job", 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 2 * 10**9, 0, b"", len(needs), *needs, b"", 0, 1, 0, 0, 0, b"", 0, b"", 0, 0, 0)
+rest = encode(0, b"", 0, b"", 0, 0, b"job", 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 2 * 10**9, 0, b"", len(needs), *needs, b"", 0, 1, 0, 0, 0, b"", 0, b"", 0, 0, 0, 0)
 try:
     for round in range(45):
         nodes = [connect((1, 2, 4)[i % 3]) for i in range(100)]

@@ -7,7 +7,7 @@ bystander
 cat >client.py <<'END'
 import os, resource, socket, struct, sys, time
 resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
-VERSION = 10
+VERSION = 11
 def varint(n): return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
 def encode(*values): return b"".join(varint(v) if isinstance(v, int) else varint(len(v)) + v for v in values)
 def frame(payload): return struct.pack("<I", len(payload)) + payload
@@ -20,7 +20,7 @@ def connect(number):
     receive(node)
     return node
 launch = encode(3, b"vsh", b"-c", b"sleep 1000", 1, b"PATH=/mnt/bin:/usr/bin:/bin", b"/mnt", 0o22, 0, 0, b"", 0, 0)
-rest = encode(0, b"", 0, b"job", 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 2 * 10**9, 0, b"", 0, b"", 0, 1, 0, 0, 0, b"", 0, b"", 0, 0, 0)
+rest = encode(0, b"", 0, b"", 0, 0, b"job", 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 2 * 10**9, 0, b"", 0, b"", 0, 1, 0, 0, 0, b"", 0, b"", 0, 0, 0, 0)
 for round in range(60):
     nodes = [connect(1 + i % 4) for i in range(200)]
     for i, node in enumerate(nodes): node.sendall(request(1, b"run", encode(1 + round * 200 + i) + launch + rest))

@@ -10,7 +10,7 @@ await said bystander ready
 cat >client.py <<'END'
 import os, resource, socket, struct, sys, time
 resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
-VERSION = 10
+VERSION = 11
 def varint(n): return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
 def encode(*values): return b"".join(varint(v) if isinstance(v, int) else varint(len(v)) + v for v in values)
 def frame(payload): return struct.pack("<I", len(payload)) + payload

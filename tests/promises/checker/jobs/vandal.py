@@ -5,7 +5,7 @@ import socket
 import struct
 import sys
 
-VERSION = 10  # Of the client protocol. If that changes, no abuse begins, and full runs are void until this follows.
+VERSION = 11  # Of the client protocol. If that changes, no abuse begins, and full runs are void until this follows.
 
 
 def frame(payload):
