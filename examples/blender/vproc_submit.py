@@ -41,7 +41,7 @@ def check_frames(frames: str) -> None:
 
 def check_shared(path: str, what: str, advice: str) -> None:
     """If the scene is in such a place too, `vp run` judges: a cluster on one machine shares them."""
-    if not os.path.isabs(path):
+    if not os.path.isabs(path) and not os.path.samefile(".", os.path.dirname(bpy.data.filepath)):  # Where the job runs.
         raise Mistake(f"{what} '{path}' depends on where Blender was started, so begin it with // or /")
     for place in ("/tmp", "/var/tmp", "/dev/shm"):
         is_in_it = Path(path).resolve().is_relative_to(place) and not Path(bpy.data.filepath).resolve().is_relative_to(place)

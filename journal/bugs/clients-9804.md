@@ -6,7 +6,7 @@ Found by an independent test of the clients. **Mended.**
 
 **Cause.** Only `/tmp` itself was refused, File Output nodes were not looked at, and a relative path meant different folders to the two Blenders.
 
-**Fix.** One check refuses all these, for the output, File Output nodes and inputs.
+**Fix.** One check refuses all these, for the output, File Output nodes and inputs. A relative path is taken if the artist's Blender is in the scene's folder too.
 
 **Cost.** None.
 

@@ -50,5 +50,5 @@ END
 cluster 1
 mkdir show
 try artist 60 blender -b --factory-startup --python-exit-code 1 -P artist.py -- "$(either trigger control)"
-[ "$status" = 0 ] || fail "$(grep Error: artist.err | tail -n 1)"
+[ "$status" = 0 ] || fail "$(grep -h AssertionError artist.{out,err} | tail -n 1)"
 [ "$(vp jobs --json | jq length) $(echo show/*.blend)" = '0 show/sh010.blend' ] || fail "something was left: $(vp jobs; ls show)"
