@@ -10,6 +10,7 @@
 #include "base/invariant.h"
 #include "client/limits.h"
 #include "daemon/need_program.h"
+#include "daemon/revocations.h"
 #include "daemon/ticket_jobs.h"
 #include "frames/redos.h"
 #include "jobs/diagnosis.h"
@@ -727,6 +728,9 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   const bool is_former_operator =
       standing.has_ceased_to_be_operator || (plan->was_operator && !standing.is_operator);
   plan->was_operator |= standing.is_operator;
+  // Two users' stamps have nothing in common.
+  if (ended.is_being_resumed() && plan->is_resumed_by_other && plan->ticket_stamp)
+    plan->ticket_stamp = latest_revocation(node_.roster().view(), ended.uid).stamp;
   if (ended.is_being_resumed() && is_former_operator && plan->settings.priority.value > 0)
     plan->settings.apply({.priority = 0}, steering_.next_revision(ended));
   plan->overlapped = reruns_.unfinished_attempts(ended);

@@ -118,7 +118,7 @@ void CharterSync::begin_new_cluster(Charter stored) {
   Store::Transaction swap{.expected = {view_fence(found)}, .writes = writes_of_whole(stored)};
   write(in_steps(std::move(swap)), [this, found, first = stored.number](Result<bool> made) {
     if (!made.value_or(false)) return;
-    context_.log("the store has gone back to view {}: a new cluster begins, at {}", found, first);
+    context_.log("the store has gone back to view {}, so a new cluster begins at {}", found, first);
     read_store();
   });
 }

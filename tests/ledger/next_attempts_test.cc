@@ -1,6 +1,7 @@
 // Reruns and Receipts on the real ledger, core and membership, in the simulator.
 #include <gtest/gtest.h>
 
+#include "jobs/ledger/stored_record.h"
 #include "jobs/receipts.h"
 #include "jobs/reruns.h"
 #include "office.h"
@@ -102,8 +103,20 @@ TEST_F(NextAttemptsTest, ReceiptsGoWithTheLastRecordAndNotBefore) {
   cluster->run_for(70s);
   ASSERT_EQ(begun.size(), 2U);
   EXPECT_TRUE(files.paths.empty());
+  const NodeId survivor = cluster->view().coordinators.back();
   cluster->crash(cluster->view().coordinators.front());
-  cluster->run_for(60s);
+  // Its successor may be new to the records, and count their ages anew.
+  bool is_stored = true;
+  for (Duration waited{}; is_stored && waited < options.retention + 20s; waited += 1s) {
+    const bool was_removed = !files.paths.empty();
+    cluster->store(survivor).read(ledger::key_of(begun.back()),
+                                  [&, was_removed](const Result<Store::Entries>& found) {
+                                    is_stored = !found || !found->empty();
+                                    EXPECT_FALSE(was_removed && is_stored);
+                                  });
+    cluster->run_for(1s);
+  }
+  EXPECT_FALSE(is_stored);
   ASSERT_FALSE(files.paths.empty());
   EXPECT_EQ(files.paths.front(), receipts_folder);
 }
