@@ -1,6 +1,7 @@
 #include "sim/shells/memory_files.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -203,7 +204,7 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
             std::vector<std::string> each;
             for (const std::string& name : stamp.files) {
               const auto file = status_of(std::filesystem::path(stamp.path) / name);
-              each.push_back(file ? encode(std::pair(file->inode, file->modified_ns))
+              each.push_back(file ? fmt::format("{}.{}", file->inode, file->modified_ns)
                                   : std::string(local::Stamp::missing));
             }
             reply->digest = encode(each);

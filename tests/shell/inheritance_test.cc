@@ -77,6 +77,7 @@ constexpr auto statements = std::to_array<std::string_view>(
      R"(vpnotice "$scene"; vptmp; vpoutput)",
      R"(vpinput; echo $?)",
      R"(vpafter; echo $?)",
+     R"(vpscript "/$scene"; echo $?)",
      R"(vpkept; echo "$? $vp_notes")",
      R"(test "$take" = 7 && [ -n "$scene" ])",
      "export scene; export -p",
