@@ -131,9 +131,7 @@ class FileWatch {
         haste == Haste::at_once ? files::walk_at_once(shared_, route) : files::walk(shared_, route);
     if (!found && haste == Haste::at_once) return std::nullopt;
     if (!found && found.error() == only_at_home)
-      refuse(fmt::format(
-          "it used {}, which is in a local place, away from the machine where its job was submitted",
-          route.path));
+      keeper_.ask({.use = Question::Use::needs_home, .text = route.path});
     if (!found)
       return found.error() == only_at_home || found.error() == refused_mount ? EPERM : found.error();
     reached = std::move(*found);
@@ -203,7 +201,7 @@ bool act_for(const Job& job) {
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
   if (syscall(SYS_capget, &header, sets.data()) != 0) return false;
-  sets[0].effective |= sets[0].permitted & (CAP_TO_MASK(CAP_DAC_READ_SEARCH) | CAP_TO_MASK(CAP_DAC_OVERRIDE));
+  sets[0].effective |= sets[0].permitted & CAP_TO_MASK(CAP_DAC_READ_SEARCH);
   return syscall(SYS_capset, &header, sets.data()) == 0;
 }
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t longest_words = 4096;
 constexpr std::size_t most_signals_in_an_order = 256;
+constexpr std::uint32_t most_attempts_to_fit = 16;
 constexpr Duration ends_period = 100ms;
 constexpr Duration patience_with_flush = 500ms;
 constexpr Duration patience_with_keeper = 2s;
@@ -293,6 +294,10 @@ void KeptFrame::answer_question() {
   if (!question) return;
   switch (question->use) {
     case Question::Use::refused: return fail(question->text);
+    case Question::Use::needs_home:
+      return leave_machine(
+          fmt::format("machine {} cannot reach {}, which is in a local place of the job's own machine",
+                      keepers_.node_.roster().machine(), question->text));
     case Question::Use::write_shared: return link_->answer({});
     case Question::Use::made: self_->note(Made{Thing::at(question->text)}); return link_->answer({});
     default:
@@ -310,9 +315,27 @@ std::optional<Answer> KeptFrame::compare(const Question& question) {
     return Answer{.served_folder = comparer.served_folder_of(job(), ties::normal_path(question.text))};
   // As on the model, so that a search of the PATH goes on.
   if (verdict->is_program_extra) return Answer{.error = ENOENT};
-  keepers_.node_.room().warn_of_this_machine(*self_);
-  fail(verdict->why);
+  if (verdict->kind == likeness::Verdict::Kind::differs && !verdict->is_everywhere) {
+    leave_machine(verdict->why);
+  } else {
+    fail(verdict->why);
+  }
   return std::nullopt;
+}
+
+// Any other frame would move. This one starts afresh, as after an eviction, and its need fails once no
+// machine is left.
+void KeptFrame::leave_machine(const std::string& why) {
+  keepers_.node_.room().warn_of_this_machine(*self_);
+  if (self_->ppid() == init_pid || Kernel::attempt_of(*self_).need.attempt >= most_attempts_to_fit)
+    return fail(why);
+  const std::string reason = why.substr(0, Notices::max_text);
+  kept_holds().tell_need_to_avoid(*self_, reason);
+  self_->add_notice(
+      {.text = fmt::format("a kept frame was evicted, since {}", reason).substr(0, Notices::max_text),
+       .forbids_success = false,
+       .nodes = {self_->node()}});
+  self_->exit(Status::evicted());
 }
 
 void KeptFrame::conclude(const End& end) {

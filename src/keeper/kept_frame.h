@@ -83,6 +83,7 @@ class KeptFrame final : public Pproc {
   void reclaim(Reclaiming& state);
   void answer_question();
   std::optional<Answer> compare(const Question& question);
+  void leave_machine(const std::string& why);
   void meter();
   void conclude(const End& end);
   void fail(std::string_view why);

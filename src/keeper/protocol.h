@@ -81,7 +81,8 @@ struct Question {
     list_own,
     change_own,
     run_own,
-    made,  // The call has made or changed something in a local place.
+    made,        // The call has made or changed something in a local place.
+    needs_home,  // It has reached a local place away from home.
   };
   std::uint64_t number = 0;
   Use use = Use::read_own;

@@ -7,6 +7,7 @@
 //   FrameFound    host -> the need's node    it has the frame, and has booked its room
 //   ForsakeFrame  the need's node -> host    no attempt of this need will come
 //   FrameGone     host -> the need's node    it has ended, with its writes sent, or is not theirs to await
+//   FrameUnfit    host -> the need's node    before its attempt is evicted, since that machine will not do
 #pragma once
 
 #include <string_view>
@@ -68,6 +69,12 @@ struct FrameGone {
   Pid need;
   bool is_running = false;
   bool is_evicted = false;  // While it was frozen, by a deadline or for a need of higher priority.
+};
+
+struct FrameUnfit {
+  static constexpr std::string_view name = "FrameUnfit";
+  Pid need;
+  std::string machine, why;
 };
 
 }  // namespace vproc::room

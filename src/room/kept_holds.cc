@@ -225,6 +225,12 @@ void KeptHolds::evict_frozen(HoldId hold) {
   end_frame(hold, found->second);
 }
 
+void KeptHolds::tell_need_to_avoid(const Vproc& attempt, std::string why) {
+  const NodeId parents = kernel_.node_of_parent(attempt);
+  if (roster_.is_up(parents))
+    post_.send(parents, FrameUnfit{attempt.ppid(), roster_.machine(), std::move(why)});
+}
+
 void KeptHolds::abandon(HoldId hold) {
   Frame& frame = frames_.at(hold);
   dismiss_vigil(hold, frame);

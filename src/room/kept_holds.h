@@ -38,6 +38,8 @@ class KeptHolds {
   Awaiter attend(const Vproc& attempt, Duration ran);
   void abandon(HoldId hold);    // Nobody is to await it from now on, though it runs on.
   void set_aside(HoldId hold);  // Its attempt is about to end, since this node is stopping.
+  // The need's later attempts are to keep off this machine. `why` is a sentence.
+  void tell_need_to_avoid(const Vproc& attempt, std::string why);
   void on_ended(HoldId hold);
 
   // Those that have room and no attempt, and that this node would lose by stopping.

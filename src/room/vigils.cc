@@ -26,6 +26,10 @@ Vigils::Vigils(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds
     found->second.until = timers_.now() + patience_with_refusals;
     wake(found->second);
   });
+  post.on<FrameUnfit>([this](Incarnation, const FrameUnfit& news) {
+    unfit_[news.need] = news;
+    timer_.set_within(vigils_period);
+  });
   post.on<LienRefused>([this](Incarnation, LienRefused refusal) {
     const auto found = vigils_.find(refusal.hold);
     if (found != vigils_.end()) give_up(found->second, "its licences had gone to another need");
@@ -121,7 +125,13 @@ void Vigils::review() {
   }
   for (const HoldId hold : overdue) remove(hold);
   std::erase_if(evicted_, [this](Pid need) { return kernel_.find(need) == nullptr; });
-  if (!evicted_.empty()) timer_.set_within(vigils_period);
+  std::erase_if(unfit_, [this](const auto& entry) { return kernel_.find(entry.first) == nullptr; });
+  if (!evicted_.empty() || !unfit_.empty()) timer_.set_within(vigils_period);
+}
+
+std::optional<FrameUnfit> Vigils::take_unfit(Pid need) {
+  auto news = unfit_.extract(need);
+  return news ? std::optional(std::move(news.mapped())) : std::nullopt;
 }
 
 void Vigils::note_eviction(const Vigil& vigil) {

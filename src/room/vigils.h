@@ -54,7 +54,8 @@ class Vigils {
   // For a need whose vigil has ended: whether its frame was evicted, which uses up no retry.
   bool was_evicted(Pid need) const { return evicted_.contains(need); }
   bool take_eviction(Pid need) { return evicted_.erase(need) != 0; }
-  std::size_t size() const { return vigils_.size() + evicted_.size(); }
+  std::optional<FrameUnfit> take_unfit(Pid need);  // For a need whose attempt has ended.
+  std::size_t size() const { return vigils_.size() + evicted_.size() + unfit_.size(); }
 
  private:
   void on(Incarnation from, const FrameKept& news);
@@ -79,6 +80,7 @@ class Vigils {
   std::map<HoldId, Vigil> vigils_;
   std::map<Pid, HoldId> latest_;  // By need.
   std::set<Pid> evicted_;
+  std::map<Pid, FrameUnfit> unfit_;
   Timer timer_;
 };
 

@@ -127,6 +127,8 @@ void Retrier::collect_attempt() {
     mark.has_attempt_moved = ended.may_have_changed_room;
     mark.was_attempt_lost = ended.status == Status::node_failure();
   }
+  if (auto unfit = services_.room.vigils().take_unfit(self_->pid()))
+    wish_.passed_over.push_back({std::move(unfit->machine), std::move(unfit->why)});
   const bool is_inner = room::room_of(*self_).has_value();
   raise(frames::Ended{.status = ended.status,
                       .node = ended.node,
@@ -391,6 +393,7 @@ void Retrier::start_attempt() {
             .redone = wish_.redone,
             .is_afresh = wish_.is_afresh,
             .failed_on = wish_.failed_on};
+  if (wish.terms.keeping) wish.passed_over = wish_.passed_over;
   hand_over_frame(wish);
   const Result<Vproc*> forked = self_->fork(make_waiter(services_, {std::move(child), std::move(wish)}), {});
   if (!forked && forked.error() == Error::interrupted && !wish_.is_signalling) self_->wake();
