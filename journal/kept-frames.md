@@ -1,5 +1,7 @@
 # Kept frames: a frame outlives its node
 
+The watch by fanotify that this describes has since been [replaced by a tracer](watching-kept-frames.md).
+
 ## The problem
 
 At 9c80b441, on machines made of namespaces:

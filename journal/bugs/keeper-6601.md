@@ -1,6 +1,6 @@
 # keeper-6601: a kept frame does not notice a file that its machine lacks
 
-**Open,** and silent.
+**Mended:** the watch now [traces each call on a path](../watching-kept-frames.md), and such a frame starts afresh on another machine. The rest is the record of why it was first left open.
 
 A renderer loads a plug-in if it finds one on its machine's own disk. A kept frame that runs on a machine without it renders without it, and gives 0. A need that is not kept goes to the job's model.
 
@@ -18,4 +18,4 @@ A renderer loads a plug-in if it finds one on its machine's own disk. A kept fra
 | BPF or audit rules | They are the whole machine's settings, report after the fact, and may drop events |
 | Comparing whole disks beforehand | Any unrelated difference would bar the machine |
 
-**Tests.** `kept-frame-renders-with-a-plug-in-that-its-machine-lacks`, and for what is loud `kept-frame-gives-no-wrong-answer-about-files`.
+**Tests.** `kept-frame-renders-with-a-plug-in-that-its-machine-lacks`, `kept-and-other-frames-use-the-models-files`, and `kept-frame-gives-no-wrong-answer-about-files`.
