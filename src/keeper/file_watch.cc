@@ -61,7 +61,8 @@ class FileWatch {
         comparisons_(keeper_, rules_.places),
         written_(keeper_, shared_, rules_.places),
         tracer_({.rule = std::bind_front(&FileWatch::rule, this),
-                 .on_signal_from_outside = [this] { shared_.begin_epoch(); },
+                 .on_signal_from_outside = std::bind_front(&FileWatch::on_signal, this),
+                 .on_killed = std::bind_front(&FileWatch::on_killed, this),
                  .next_review = std::bind_front(&WrittenFiles::next_review, &written_),
                  .review = std::bind_front(&WrittenFiles::review, &written_)}) {
     shared_.covered = start.setting.covered;
@@ -86,6 +87,11 @@ class FileWatch {
         if ((call.arg(3) & (MAP_SHARED | MAP_ANONYMOUS)) != MAP_SHARED) return Ruling();
         return written_.note(thread, call.int_arg(4), Use::mapped, haste) ? std::optional(Ruling())
                                                                           : std::nullopt;
+      case SYS_kill:
+      case SYS_tkill:
+      case SYS_pidfd_send_signal:
+      case SYS_prctl: may_have_killed_ |= command == SIGKILL; return Ruling();
+      case SYS_tgkill: may_have_killed_ |= call.int_arg(2) == SIGKILL; return Ruling();
       case SYS_flock: return (command & LOCK_UN) != 0 ? Ruling() : after_lock(thread, fd);
       case SYS_fcntl:
         if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return Ruling();
@@ -172,6 +178,18 @@ class FileWatch {
     }};
   }
 
+  void on_signal(pid_t thread, int signal, bool is_from_job) {
+    shared_.begin_epoch();
+    if (!is_from_job && default_action(signal) == DefaultAction::terminate &&
+        (procfs::status(thread).ignored & bit_of(signal)) == 0)
+      keeper_.tell(SignalFromMachine{static_cast<std::uint8_t>(signal)});
+  }
+
+  // Nothing shows who has sent SIGKILL, which may be the kernel, for want of memory.
+  void on_killed() const {
+    if (!may_have_killed_) keeper_.tell(SignalFromMachine{SIGKILL});
+  }
+
   void must_have_refreshed(const OrErrno<void>& outcome) const {
     if (!outcome) keeper_.give_up("refresh a file that it has open", outcome.error());
   }
@@ -190,6 +208,7 @@ class FileWatch {
   Comparisons comparisons_;
   WrittenFiles written_;
   Tracer tracer_;
+  bool may_have_killed_ = false;  // The frame has sent SIGKILL, or has asked for it at a parent's death.
 };
 
 // A file server may give root's rights to nobody. But only root may look at the descriptors of a process that

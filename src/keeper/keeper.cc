@@ -204,7 +204,8 @@ class Keeper {
                   .reading = reading_,
                   .question = question_,
                   .keeper = getpid(),
-                  .signals = sent_signals_};
+                  .signals = sent_signals_,
+                  .signals_from_machine = signals_from_machine_};
     if (!has_greeted_) report.booking = booking_;
     report.shared_files = shared_files_.claimed;
     report.mapped_files = shared_files_.mapped;
@@ -284,6 +285,8 @@ class Keeper {
       reading_ = *reading;
     } else if (auto* files = std::get_if<SharedFiles>(&*news)) {
       shared_files_ = std::move(*files);
+    } else if (const auto* signal = std::get_if<SignalFromMachine>(&*news)) {
+      signals_from_machine_ |= bit_of(signal->number);
     } else if (auto* question = std::get_if<Question>(&*news)) {
       question_ = std::move(*question);
     } else if (End& end = std::get<End>(*news); !end.trouble.empty()) {
@@ -337,7 +340,7 @@ class Keeper {
 
   Child init_, watch_;
   std::deque<Signal> for_init_{Signal{}};
-  SignalMask sent_signals_ = 0;
+  SignalMask sent_signals_ = 0, signals_from_machine_ = 0;
   bool is_running_ = false;
   bool is_killed_ = false;
   bool is_to_end_ = false;  // And nobody wants its status.

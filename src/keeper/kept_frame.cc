@@ -340,6 +340,11 @@ void KeptFrame::leave_machine(const std::string& why) {
 
 void KeptFrame::conclude(const End& end) {
   if (!end.trouble.empty()) return fail(end.trouble);
+  // A wrapper may give 0 for a renderer that such a signal has cut short.
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((link_->report().signals_from_machine & bit_of(signal)) != 0)
+      self_->note_signal(signal, SignalNews::from_machine);
+  }
   state_ = Finished{};
   self_->exit(status_of(end.wait_status));
 }

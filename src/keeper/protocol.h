@@ -115,6 +115,7 @@ struct Report {
   std::int32_t keeper = 0;               // Its PID.
   SignalMask signals = 0;                // All that the frame has been sent.
   std::vector<SharedFile> mapped_files;  // For writing.
+  SignalMask signals_from_machine = 0;   // That its processes have had from outside the cluster.
 };
 
 }  // namespace vproc::keeper
@@ -185,10 +186,10 @@ inline constexpr auto fields<keeper::End> =
 template <>
 inline constexpr auto fields<keeper::Report> = [] {
   using S = keeper::Report;
-  return std::tuple{Field{1, &S::booking},  Field{2, &S::shared_files}, Field{3, &S::obeyed},
-                    Field{4, &S::ran},      Field{5, &S::reading},      Field{6, &S::output},
-                    Field{7, &S::question}, Field{8, &S::end},          Field{9, &S::keeper},
-                    Field{10, &S::signals}, Field{11, &S::mapped_files}};
+  return std::tuple{Field{1, &S::booking},  Field{2, &S::shared_files},  Field{3, &S::obeyed},
+                    Field{4, &S::ran},      Field{5, &S::reading},       Field{6, &S::output},
+                    Field{7, &S::question}, Field{8, &S::end},           Field{9, &S::keeper},
+                    Field{10, &S::signals}, Field{11, &S::mapped_files}, Field{12, &S::signals_from_machine}};
 }();
 
 }  // namespace vproc::stored

@@ -52,6 +52,10 @@ struct SharedFiles {
   std::vector<SharedFile> claimed, mapped;
 };
 
-using ChildsNews = std::variant<Reading, SharedFiles, Question, End>;
+struct SignalFromMachine {
+  std::uint8_t number = 0;
+};
+
+using ChildsNews = std::variant<Reading, SharedFiles, SignalFromMachine, Question, End>;
 
 }  // namespace vproc::keeper

@@ -37,6 +37,7 @@ Tracer::Tracer(Guards guards) : guards_(std::move(guards)), bell_(eventfd(0, EFD
 bool Tracer::seize(pid_t process) {
   constexpr long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK |
                            PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL;
+  first_ = process;
   return stops_ && bell_ && ptrace(PTRACE_SEIZE, process, nullptr, options) == 0;
 }
 
@@ -69,22 +70,27 @@ Tracer::Thread& Tracer::thread_of(pid_t tid) {
   if (is_new) {
     entry->second.process =
         static_cast<pid_t>(native::procfs::field(native::procfs::read(tid, "status"), "Tgid:"));
+    entry->second.is_nested = native::procfs::inner_ids(tid).size() > 1;
     entry->second.serial = ++serials_;
   }
   return entry->second;
 }
 
 void Tracer::on_stop(pid_t tid, int status) {
-  if (!WIFSTOPPED(status)) {
-    threads_.erase(tid);
-    return;
-  }
+  if (!WIFSTOPPED(status)) return on_end(tid, status);
   const int signal = WSTOPSIG(status), event = status >> 16;
   if (event == PTRACE_EVENT_SECCOMP) return on_trap(tid);
   if (event == 0) return signal == call_stop ? on_call_stop(tid) : on_signal(tid, signal);
   if (event != PTRACE_EVENT_STOP) return on_event(tid, event);
   if (signal == SIGTRAP) return resume(tid);
   ptrace(PTRACE_LISTEN, tid, nullptr, 0);  // Its process is stopped.
+}
+
+void Tracer::on_end(pid_t tid, int status) {
+  const auto ended = threads_.extract(tid);
+  if (tid == first_) first_ = 0;
+  if (status == SIGKILL && first_ != 0 && ended && ended.mapped().process == tid && !ended.mapped().is_nested)
+    guards_.on_killed();
 }
 
 // A child is known before its parent can close what it has passed on.
@@ -118,11 +124,12 @@ void Tracer::on_call_stop(pid_t tid) {
   });
 }
 
-// The frame's process 1 passes on the job's signals. The keeper has no ID there.
+// The frame's process 1 passes on the job's signals. The machine's processes have no ID there, but nor has
+// the sender of a signal into a nested namespace.
 void Tracer::on_signal(pid_t tid, int signal) {
   siginfo_t sent{};
   if (ptrace(PTRACE_GETSIGINFO, tid, nullptr, &sent) == 0 && sent.si_code == SI_USER && sent.si_pid <= 1)
-    guards_.on_signal_from_outside();
+    guards_.on_signal_from_outside(tid, signal, sent.si_pid == 1 || thread_of(tid).is_nested);
   thread_of(tid).cut_call.on_signal(tid, signal);
   resume(tid, signal);
 }

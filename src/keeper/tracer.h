@@ -29,7 +29,8 @@ class Tracer {
  public:
   struct Guards {
     std::function<std::optional<Ruling>(pid_t thread, const native::Registers& call, Haste)> rule;
-    std::function<void()> on_signal_from_outside;
+    std::function<void(pid_t thread, int signal, bool is_from_job)> on_signal_from_outside;
+    std::function<void()> on_killed;  // By SIGKILL: a process other than the first, while that lives.
     // No fork or trapped call begins during a review.
     std::function<Instant()> next_review;
     std::function<void(const Processes&)> review;
@@ -42,6 +43,7 @@ class Tracer {
  private:
   struct Thread {
     pid_t process = 0;
+    bool is_nested = false;    // In a PID namespace of the frame's making, whose end kills it.
     std::uint64_t serial = 0;  // Its ID may be used again, and an exec may pass it on.
     std::function<bool(long, Haste)> after;
     CutCall cut_call;
@@ -55,6 +57,7 @@ class Tracer {
   Thread& thread_of(pid_t tid);
   bool take_stops();
   void on_stop(pid_t tid, int status);
+  void on_end(pid_t tid, int status);
   void on_event(pid_t tid, int event);
   void on_trap(pid_t tid);
   void on_call_stop(pid_t tid);
@@ -69,6 +72,7 @@ class Tracer {
   os::Fd stops_, bell_;
   std::map<pid_t, Thread> threads_;
   std::uint64_t serials_ = 0;
+  pid_t first_ = 0;   // Until it has ended.
   std::mutex mutex_;  // Guards the next.
   std::vector<Finished> finished_;
 };
