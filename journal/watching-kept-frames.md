@@ -46,7 +46,7 @@ We had guessed that the listener would be much the quicker. It was not, but we d
 COST
 
 A kept frame on a farm can no longer trace its children, so debuggers and LeakSanitizer fail there. A child that is made with `CLONE_UNTRACED` gets ENOSYS from the trapped calls.
-Each path of the machine's own costs one question to the daemon at its first use. Agents spare most of those by marks, which the watch does not use yet.
+At first each path of the machine's own cost a question to the daemon, which made [a search twenty times slower](bugs/fixes-10005.md). The watch now uses the agents' marks.
 
 ## What is left, by reading
 

@@ -1,8 +1,8 @@
 #include "files/path_use.h"
 
+#include <algorithm>
 #include <climits>
 
-#include "likeness/marks.h"
 #include "likeness/sighting.h"
 
 namespace vproc::files {
@@ -17,6 +17,18 @@ bool may_differ(std::string_view path, const ties::Places& places) {
 bool is_noted_change(const Reached& reached, Kind kind, const ties::Places& places) {
   return kind == Kind::change && reached.ends_on_own_disk && likeness::is_compared(reached.path, places) &&
          !likeness::is_kept_by_each_machine(reached.path);
+}
+
+std::optional<likeness::Way> way_of(const Route& route, const Reached& reached, Kind kind,
+                                    const ties::Places& places) {
+  const auto is_plain = [](const std::string& step) {
+    return step.size() <= PATH_MAX && step.starts_with('/');
+  };
+  if (!reached.is_prompt || reached.lacks_interpreter || !places.has_farms_tmp ||
+      !std::ranges::all_of(reached.own_steps, is_plain))
+    return std::nullopt;
+  return likeness::Way{reached.own_steps, kind,         route.aim == Route::Aim::open,
+                       reached.type,      reached.size, reached.has_more_names};
 }
 
 // On the way to a file server, the last link here comes first, and then the file, of which the model may have

@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "files/walk.h"
-#include "likeness/file_use.h"
+#include "likeness/marks.h"
 #include "ties/places.h"
 
 namespace vproc::files {
@@ -19,6 +19,9 @@ struct KnownAlike {
 bool may_differ(std::string_view path, const ties::Places& places);
 // Whether the daemon must hear that the job changes it.
 bool is_noted_change(const Reached& reached, likeness::FileUse::Kind kind, const ties::Places& places);
+// Empty if marks cannot speak for it. It refers to `reached`.
+std::optional<likeness::Way> way_of(const Route& route, const Reached& reached, likeness::FileUse::Kind kind,
+                                    const ties::Places& places);
 // The next thing to compare. Once that is known to be alike, there may be another.
 likeness::FileUse use_of(const Route& route, const Reached& reached, likeness::FileUse::Kind kind,
                          const ties::Places& places, const KnownAlike& known);

@@ -156,7 +156,8 @@ class Walk {
   OrErrno<void> step() {
     if (const auto settled = settle(); !settled) return settled;
     if (needs_no_refresh_ && std::exchange(may_leap_, false)) leap();
-    if (!shared_.covered.empty() && ties::is_in_any(path_ + '/' + ahead_.back(), shared_.covered))
+    if (!shared_.covered.empty() && ties::is_in_any(path_ + '/' + ahead_.back(), shared_.covered) &&
+        !(route_.may_see_cover && ahead_.size() == 1 && !ties::is_in_any(path_, shared_.covered)))
       return tl::unexpected(only_at_home);
     auto next = look_up(ahead_.back());
     if (!next && next.error() == EACCES && route_.maker) {

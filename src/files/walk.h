@@ -36,6 +36,7 @@ struct Route {
   std::optional<Maker> maker;  // A file server may let this user in where it keeps root out.
   bool is_own_look =
       false;  // vproc's, which fails no job if a shared folder is bare. It finds nothing there.
+  bool may_see_cover = false;  // It may end at the top of a local place away from home, which is empty.
 
   std::string link_to_folder() const;  // In the thread's folder of /proc.
 };

@@ -12,6 +12,7 @@ using likeness::FileUse;
 using Kind = FileUse::Kind;
 
 constexpr std::size_t most_alike = 1 << 16;  // Beyond that, files are compared again.
+constexpr int most_fetches = 16;             // For one path, after which it is compared by itself.
 
 // A container's paths name other files than the machine's do.
 bool has_machines_root(pid_t thread) {
@@ -61,24 +62,62 @@ std::optional<FileUse> Comparisons::next_use(const files::Route& route, const fi
   return runs_shared && !is_alike(use) ? std::optional(use) : std::nullopt;
 }
 
+void Comparisons::note_alike(const FileUse& use, const files::Reached& reached) {
+  if (alike_.size() >= most_alike) alike_.clear();
+  alike_.insert(key_of(use, reached));
+}
+
+// Marks know nothing of a program's bytes or interpreters.
+likeness::Match Comparisons::match_marks(const files::Route& route, const files::Reached& reached,
+                                         Kind kind) {
+  const std::optional<likeness::Way> way = files::way_of(route, reached, kind, places_);
+  if (!way || route.aim == files::Route::Aim::run) return {};
+  marks_.forget_if_old(std::chrono::steady_clock::now());
+  return marks_.match(*way, reached, changes_, job_began_ns_);
+}
+
+void Comparisons::fetch_marks(const likeness::Item& item, std::unique_lock<std::mutex>& lock) {
+  const likeness::MarksWanted wanted = marks_.want(item);
+  lock.unlock();
+  const Answer answer = keeper_.ask({.use = Question::Use::marks,
+                                     .text = item.path,
+                                     .facet = static_cast<std::uint8_t>(item.facet),
+                                     .reach = std::max(wanted.reach, files::FetchedMarks::first_reach),
+                                     .is_for_tags = wanted.is_for_tags});
+  likeness::Marks marks;
+  for (const Mark& given : answer.marks) marks.emplace_back(likeness::ItemKey{given.item}, given.mark);
+  lock.lock();
+  marks_.take(marks, wanted.is_for_tags, std::chrono::steady_clock::now());
+}
+
 std::optional<int> Comparisons::compare(const files::Route& route, const files::Reached& reached, Kind kind,
                                         Haste haste) {
   std::unique_lock lock(mutex_);
-  for (;;) {
+  for (int fetches = 0;;) {
     const bool is_change =
         files::is_noted_change(reached, kind, places_) && !changes_.may_include(reached.path);
     std::optional<FileUse> use = next_use(route, reached, kind);
     if (!use && is_change) use = {reached.path, kind};
     if (!use || !has_machines_root(route.thread)) return 0;
+    const likeness::Match match =
+        is_change || fetches == most_fetches ? likeness::Match() : match_marks(route, reached, kind);
+    if (match.is_alike) {
+      note_alike(*use, reached);
+      return 0;
+    }
     if (haste == Haste::at_once) return std::nullopt;
+    if (match.wanted) {
+      ++fetches;
+      fetch_marks(*match.wanted, lock);
+      continue;
+    }
     Question question = question_about(*use);
     if (is_change) question.changed = reached.path;
     lock.unlock();
     const Answer answer = keeper_.ask(std::move(question));
     if (answer.error != 0) return answer.error;
     lock.lock();
-    if (alike_.size() >= most_alike) alike_.clear();
-    alike_.insert(key_of(*use, reached));
+    note_alike(*use, reached);
     if (!answer.served_folder.empty()) served_folders_.insert(answer.served_folder);
     if (is_change) changes_.add(reached.path);
   }

@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "files/walk.h"
+#include "files/fetched_marks.h"
 #include "keeper/keeper_line.h"
 #include "keeper/tracer.h"
 #include "likeness/changes.h"
@@ -16,7 +16,8 @@ namespace vproc::keeper {
 
 class Comparisons {
  public:
-  Comparisons(KeeperLine& keeper, const ties::Places& places) : keeper_(keeper), places_(places) {}
+  Comparisons(KeeperLine& keeper, const FileRules& rules, const Job& job)
+      : keeper_(keeper), places_(rules.places), job_began_ns_(job.began_ns), marks_(rules.has_tags) {}
 
   // Gives the error with which the call is to fail, or 0. A frame whose machine differs is ended meanwhile.
   std::optional<int> compare(const files::Route& route, const files::Reached& reached,
@@ -30,12 +31,19 @@ class Comparisons {
   std::optional<likeness::FileUse> next_use(const files::Route& route, const files::Reached& reached,
                                             likeness::FileUse::Kind kind) const;
 
+  void note_alike(const likeness::FileUse& use, const files::Reached& reached);
+  likeness::Match match_marks(const files::Route& route, const files::Reached& reached,
+                              likeness::FileUse::Kind kind);
+  void fetch_marks(const likeness::Item& item, std::unique_lock<std::mutex>& lock);
+
   KeeperLine& keeper_;
   const ties::Places& places_;
+  const std::int64_t job_began_ns_;
   std::mutex mutex_;  // Guards all below.
   absl::flat_hash_set<Key> alike_;
   std::set<std::string> served_folders_;
   likeness::Changes changes_;
+  files::FetchedMarks marks_;
 };
 
 }  // namespace vproc::keeper

@@ -51,6 +51,13 @@ bool makes_name(const Registers& call) {
   return std::ranges::count(calls, call.call()) != 0;
 }
 
+// As df does with every mount, and `ls -l` with every name in a folder.
+bool only_describes(const Registers& call) {
+  constexpr std::array calls{SYS_stat,     SYS_lstat,     SYS_newfstatat, SYS_statx,     SYS_statfs,
+                             SYS_getxattr, SYS_lgetxattr, SYS_listxattr,  SYS_llistxattr};
+  return std::ranges::count(calls, call.call()) != 0;
+}
+
 class FileWatch {
  public:
   FileWatch(const Start& start, os::Fd keeper)
@@ -58,7 +65,7 @@ class FileWatch {
         keeper_(std::move(keeper)),
         shared_(rules_.mounts, /*tmpdir=*/"", versions_,
                 [this](std::string objection) { refuse(std::move(objection)); }),
-        comparisons_(keeper_, rules_.places),
+        comparisons_(keeper_, rules_, start.setting.job),
         written_(keeper_, shared_, rules_.places),
         tracer_({.rule = std::bind_front(&FileWatch::rule, this),
                  .on_signal_from_outside = std::bind_front(&FileWatch::on_signal, this),
@@ -110,7 +117,8 @@ class FileWatch {
       std::string path =
           native::calls::string_read_by(std::bind_front(native::read_memory, thread), call.arg(given.path));
       if (path.empty() && given.aim != files::Route::Aim::run) continue;
-      const files::Route route = native::route_in(call, thread, given, std::move(path), how);
+      files::Route route = native::route_in(call, thread, given, std::move(path), how);
+      route.may_see_cover = only_describes(call);
       const std::optional<int> error = check(route, native::kind_of_use(call, route, how), last, haste);
       if (!error) return std::nullopt;
       if (*error != 0) return Ruling{*error};

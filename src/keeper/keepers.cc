@@ -112,7 +112,8 @@ OrErrno<std::unique_ptr<Link>> Keepers::start_keeper(const Vproc& attempt, Comma
     if (room::options_to_ask(options, &held)) start.unlicensed.push_back(program);
   }
   if (machine_.places)
-    start.files = {machine_.mounts_for(job), *machine_.places, !likeness_.comparer().is_beyond_doubt(job)};
+    start.files = {machine_.mounts_for(job), *machine_.places, !likeness_.comparer().is_beyond_doubt(job),
+                   !likeness_.comparer().tags_that_count(attempt).empty()};
 
   std::error_code ignored;
   std::filesystem::create_directories(machine_.doors.parent_path(), ignored);

@@ -298,11 +298,25 @@ void KeptFrame::answer_question() {
       return leave_machine(
           fmt::format("machine {} cannot reach {}, which is in a local place of the job's own machine",
                       keepers_.node_.roster().machine(), question->text));
+    case Question::Use::marks: return fetch_marks(*question);
     case Question::Use::write_shared: return link_->answer({});
     case Question::Use::made: self_->note(Made{Thing::at(question->text)}); return link_->answer({});
     default:
       if (std::optional<Answer> answer = compare(*question)) link_->answer(std::move(*answer));
   }
+}
+
+void KeptFrame::fetch_marks(const Question& question) {
+  if (std::exchange(marks_question_, question.number) == question.number) return;
+  const auto answer = [this, number = question.number](const likeness::Marks& marks) {
+    if (!is<Running>() || !link_->report().question || link_->report().question->number != number) return;
+    Answer given;
+    for (const auto& [item, mark] : marks) given.marks.push_back({static_cast<std::uint64_t>(item), mark});
+    link_->answer(std::move(given));
+  };
+  keepers_.likeness_.marks().fetch(
+      *self_, {{question.text, likeness::Facet{question.facet}}, question.reach, question.is_for_tags},
+      lifetime_.guard(answer));
 }
 
 std::optional<Answer> KeptFrame::compare(const Question& question) {

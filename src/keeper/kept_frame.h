@@ -82,6 +82,7 @@ class KeptFrame final : public Pproc {
   bool has_shared_files();
   void reclaim(Reclaiming& state);
   void answer_question();
+  void fetch_marks(const Question& question);
   std::optional<Answer> compare(const Question& question);
   void leave_machine(const std::string& why);
   void meter();
@@ -113,7 +114,9 @@ class KeptFrame final : public Pproc {
   Claims claims_;
   Mappings mappings_;
   Io look_;
+  std::uint64_t marks_question_ = 0;  // The last for which they have been fetched.
   Timer end_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace vproc::keeper

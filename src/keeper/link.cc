@@ -63,6 +63,7 @@ void Link::send() {
   if (is_unsent_) return;
   has_lent_lifeline_ = true;
   order.signals.clear();
+  order.answer = {};
 }
 
 void Link::kill_keeper() const { syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0); }

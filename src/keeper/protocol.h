@@ -35,9 +35,14 @@ struct Signal {
   bool ends_the_deaf = false;  // A process that ignores it gets SIGTERM instead.
 };
 
+struct Mark {  // As in likeness::Marks.
+  std::uint64_t item = 0, mark = 0;
+};
+
 struct Answer {
   std::int32_t error = 0;     // With which the call is to fail.
   std::string served_folder;  // Nothing in it need be compared.
+  std::vector<Mark> marks;
 };
 
 // The first on each connection comes with the daemon's os::Lifeline, which the keeper holds until that
@@ -54,7 +59,7 @@ struct Order {
   std::uint64_t output_taken = 0, question_answered = 0;  // Their numbers.
   bool is_stdout_closed = false, is_stderr_closed = false;
   std::vector<Signal> signals;  // Since the last order.
-  Answer answer;
+  Answer answer;                // Only in the first order that has its question's number.
 };
 
 struct Output {
@@ -83,6 +88,7 @@ struct Question {
     run_own,
     made,        // The call has made or changed something in a local place.
     needs_home,  // It has reached a local place away from home.
+    marks,
   };
   std::uint64_t number = 0;
   Use use = Use::read_own;
@@ -90,6 +96,10 @@ struct Question {
   // As in a likeness::FileUse. Keepers of 0.4.0 asked only about what had been opened, and so leave them out.
   bool stops_at_link = false, needs_no_bytes = false;
   std::string changed;  // As for Comparer::note_change.
+  // As in a likeness::MarksWanted.
+  std::uint8_t facet = 0;
+  std::uint32_t reach = 0;
+  bool is_for_tags = false;
 };
 
 struct Reading {
@@ -139,8 +149,12 @@ inline constexpr auto fields<keeper::Signal> = [] {
   return std::tuple{Field{1, &S::number}, Field{2, &S::reach}, Field{3, &S::ends_the_deaf}};
 }();
 template <>
+inline constexpr auto fields<keeper::Mark> =
+    std::tuple{Field{1, &keeper::Mark::item}, Field{2, &keeper::Mark::mark}};
+template <>
 inline constexpr auto fields<keeper::Answer> =
-    std::tuple{Field{1, &keeper::Answer::error}, Field{2, &keeper::Answer::served_folder}};
+    std::tuple{Field{1, &keeper::Answer::error}, Field{2, &keeper::Answer::served_folder},
+               Field{3, &keeper::Answer::marks}};
 template <>
 inline constexpr auto fields<keeper::Order> = [] {
   using S = keeper::Order;
@@ -171,9 +185,10 @@ inline constexpr auto fields<keeper::SharedFile> = [] {
 template <>
 inline constexpr auto fields<keeper::Question> = [] {
   using S = keeper::Question;
-  return std::tuple{Field{1, &S::number},         Field{2, &S::use},
-                    Field{3, &S::text},           Field{4, &S::stops_at_link},
-                    Field{5, &S::needs_no_bytes}, Field{6, &S::changed}};
+  return std::tuple{
+      Field{1, &S::number},         Field{2, &S::use},     Field{3, &S::text},  Field{4, &S::stops_at_link},
+      Field{5, &S::needs_no_bytes}, Field{6, &S::changed}, Field{7, &S::facet}, Field{8, &S::reach},
+      Field{9, &S::is_for_tags}};
 }();
 template <>
 inline constexpr auto fields<keeper::Reading> = [] {

@@ -38,6 +38,7 @@ struct FileRules {
   mounts::Declarations mounts;
   ties::Places places;
   bool is_compared = true;  // This machine, with the job's model.
+  bool has_tags = false;    // That the model lacks.
 };
 
 struct Start {

@@ -42,16 +42,8 @@ Task await_outcome(Syscall& call, bridge::CompareFile question, Outcome& outcome
 // A program that is found is compared by its bytes once it has been executed.
 likeness::Match match_marks(const Services& services, bridge::Key process, const files::Route& route,
                             const files::Reached& reached, Kind kind) {
-  const auto is_plain = [](const std::string& step) {
-    return step.size() <= PATH_MAX && step.starts_with('/');
-  };
-  if (!reached.is_prompt || reached.lacks_interpreter || !services.places->has_farms_tmp ||
-      !std::ranges::all_of(reached.own_steps, is_plain))
-    return {};
-  return services.file_comparisons.match(process,
-                                         {reached.own_steps, kind, route.aim == files::Route::Aim::open,
-                                          reached.type, reached.size, reached.has_more_names},
-                                         reached);
+  const std::optional<likeness::Way> way = files::way_of(route, reached, kind, *services.places);
+  return way ? services.file_comparisons.match(process, *way, reached) : likeness::Match();
 }
 
 // Gives `differs` if the path must be compared by itself.

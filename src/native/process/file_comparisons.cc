@@ -1,22 +1,15 @@
 #include "native/process/file_comparisons.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <bit>
 #include <utility>
 
-#include "files/marking.h"
-#include "likeness/inventory.h"
 #include "native/process/services.h"
 
 namespace vproc::native {
 namespace {
 
 constexpr Duration verdicts_life = 5s, expiry_period = 1s;
-constexpr std::uint32_t first_reach = 32, reach_for_a_use = 8;
-// A large program's libraries lie scattered among their folder's other lines, so it uses few of each answer.
-constexpr std::size_t many_marks = 768;
+constexpr std::uint32_t first_reach = files::FetchedMarks::first_reach;
 
 likeness::FileUse as_use(const bridge::Compare& execution) {
   return {execution.path + '\0' + execution.directory + '\0' + execution.logical_directory,
@@ -57,45 +50,20 @@ void FileComparisons::note_change(bridge::Key process, const std::string& path) 
   changes_.add(path);
 }
 
-FileComparisons::Marks& FileComparisons::Verdicts::marks_for(likeness::ItemKey item) {
-  if (!has_tags) return models_marks;
-  const auto models = models_marks.find(item);
-  return models != models_marks.end() && models->second.mark == likeness::mark_of_nothing ? marks_for_tags
-                                                                                          : models_marks;
-}
-
 likeness::Match FileComparisons::match(bridge::Key process, const likeness::Way& way,
                                        const files::Reached& walked) const {
   const std::scoped_lock lock(mutex_);
   const auto its = verdicts_for_.find(process);
   if (its == verdicts_for_.end()) return {};
-  const auto compare = [&](likeness::Item item) -> likeness::Match {
-    const likeness::ItemKey key = item.key();
-    Marks& marks = its->second->marks_for(key);
-    const auto found = marks.find(key);
-    if (found == marks.end()) return {.wanted = std::move(item)};
-    auto& [mark, is_same] = found->second;
-    its->second->marks_used += is_same ? 0 : 1;
-    if (!is_same)
-      is_same = mark != likeness::no_mark &&
-                (item.facet == likeness::Facet::disk || files::mark_of(item, walked) == mark);
-    return {*is_same};
-  };
-  return likeness::match(way, std::cref(compare), [&](const std::string& path) {
-    if (way.type == S_IFREG && path == way.steps.back() && !changes_.may_include(path)) return false;
-    return files::has_changed_since(path, services_.agent.job().began_ns);
-  });
+  return its->second->marks.match(way, walked, changes_, services_.agent.job().began_ns);
 }
 
 void FileComparisons::fetch_marks(bridge::Key process, const likeness::Item& item) {
   const std::scoped_lock lock(mutex_);
   if (fetchers_.contains(process)) return;
   Verdicts& verdicts = *verdicts_for_.at(process);
-  const bool is_for_tags = &verdicts.marks_for(item.key()) == &verdicts.marks_for_tags;
-  std::uint32_t reach = std::bit_floor(reach_for_a_use * std::exchange(verdicts.marks_used, 0));
-  if (verdicts.marks_for(item.key()).size() >= many_marks) reach = likeness::Inventory::most_reach;
-  fetchers_[process] = {&verdicts, {item, reach, is_for_tags}};
-  services_.daemon.tell(bridge::WantMarks{process, {item, first_reach, is_for_tags}});
+  const Fetch& fetch = fetchers_[process] = {&verdicts, verdicts.marks.want(item)};
+  services_.daemon.tell(bridge::WantMarks{process, {item, first_reach, fetch.sequel.is_for_tags}});
 }
 
 void FileComparisons::take_marks(const bridge::MarksGiven& answer) {
@@ -103,12 +71,7 @@ void FileComparisons::take_marks(const bridge::MarksGiven& answer) {
   const auto fetcher = fetchers_.extract(answer.process);
   if (!fetcher) return;
   Verdicts& verdicts = *fetcher.mapped().verdicts;
-  if (verdicts.marks_good_until == Instant{})
-    verdicts.marks_good_until = std::chrono::steady_clock::now() + verdicts_life;
-  Marks& marks = answer.is_for_tags ? verdicts.marks_for_tags : verdicts.models_marks;
-  for (const auto& [item, mark] : answer.marks) {
-    if (Fetched& fetched = marks[item]; fetched.mark != mark) fetched = {mark};
-  }
+  verdicts.marks.take(answer.marks, answer.is_for_tags, std::chrono::steady_clock::now());
   if (const auto& sequel = fetcher.mapped().sequel;
       sequel.reach > 2 * first_reach && answer.marks.size() > first_reach) {
     fetchers_[answer.process] = {&verdicts};
@@ -119,7 +82,7 @@ void FileComparisons::take_marks(const bridge::MarksGiven& answer) {
 }
 
 FileComparisons::Verdicts& FileComparisons::verdicts_by(const std::set<std::string>& tags) {
-  return verdicts_.try_emplace(tags, Verdicts{!tags.empty()}).first->second;
+  return verdicts_.try_emplace(tags, Verdicts{files::FetchedMarks(!tags.empty())}).first->second;
 }
 
 void FileComparisons::note_start(bridge::Key process, const std::set<std::string>& tags) {
@@ -181,9 +144,8 @@ void FileComparisons::forget_old_verdicts() {
   for (auto& [tags, verdicts] : verdicts_) {
     std::erase_if(verdicts.uses,
                   [this](const auto& entry) { return entry.second.until <= services_.timers.now(); });
-    if (verdicts.marks_good_until <= services_.timers.now())
-      verdicts = {verdicts.has_tags, std::move(verdicts.uses)};
-    left += verdicts.uses.size() + verdicts.models_marks.size() + verdicts.marks_for_tags.size();
+    verdicts.marks.forget_if_old(services_.timers.now());
+    left += verdicts.uses.size() + verdicts.marks.size();
   }
   if (left != 0) expiry_timer_.set(expiry_period);
 }

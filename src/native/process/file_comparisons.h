@@ -2,15 +2,13 @@
 // Any thread may call `known`, `is_in_served_folder`, `has_noted_change` and `match`.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 #include <mutex>
 #include <optional>
 #include <set>
 
 #include "base/timers.h"
-#include "files/walk.h"
+#include "files/fetched_marks.h"
 #include "likeness/changes.h"
 #include "native/bridge/messages.h"
 
@@ -49,19 +47,9 @@ class FileComparisons {
     Instant until;
   };
 
-  struct Fetched {
-    likeness::Mark mark = likeness::no_mark;
-    std::optional<bool> is_same;  // As this machine's.
-  };
-  using Marks = absl::flat_hash_map<likeness::ItemKey, Fetched>;
   struct Verdicts {
-    bool has_tags = false;
+    files::FetchedMarks marks;
     std::map<likeness::FileUse, Verdict> uses;
-    Marks models_marks, marks_for_tags;
-    Instant marks_good_until;
-    std::uint32_t marks_used = 0;  // Since the last that was lacking.
-
-    Marks& marks_for(likeness::ItemKey item);
   };
   // A process waits only for the nearest marks. If many were used before, more follow while it goes on.
   struct Fetch {
