@@ -43,8 +43,6 @@ We had guessed that the listener would be much the quicker. It was not, but we d
 
 ## The cost
 
-COST
-
 A kept frame on a farm can no longer trace its children, so debuggers and LeakSanitizer fail there. A child that is made with `CLONE_UNTRACED` gets ENOSYS from the trapped calls.
 At first each path of the machine's own cost a question to the daemon, which made [a search twenty times slower](bugs/fixes-10005.md). The watch now uses the agents' marks.
 
