@@ -7,9 +7,11 @@
 #include <xxhash.h>
 
 #include <filesystem>
+#include <map>
 #include <sstream>
 
 #include "files/operations.h"
+#include "files/receipts.h"
 #include "files/walk.h"
 #include "os/own_folder.h"
 
@@ -18,6 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using Run = local::MarkRun::Run;
+using Changes = std::multimap<std::int64_t, std::string>;  // Files, by when each was last changed.
 
 // What a name leads to, if it is not a regular file with that many bytes.
 constexpr std::int64_t nothing = -1, other_thing = -2;
@@ -28,6 +31,9 @@ struct Mark {
   std::int64_t found = other_thing;
   std::uint32_t set_aside = 0;  // The highest number that a file has been set aside under.
   bool is_shared = false;       // Two needs write the file.
+  // For a folder: unfinished runs have left the files that were last changed after the first of these times,
+  // and not after the second. Both are by the clock of the folder's server.
+  std::int64_t changed_after = 0, changed_until = 0;
 
   bool is_of_need(const Run& other) const { return run.job == other.job && run.need == other.need; }
   // A file that has only grown or been patched may still hold what was found, as a log or a database does.
@@ -36,8 +42,9 @@ struct Mark {
 
 std::string text_of(const Mark& mark) {
   const Run& run = mark.run;
-  return fmt::format("{} {} {} {} {} {} {} {:d}", run.job.number, run.job.birth, run.jobs_attempt, run.need,
-                     run.number, mark.found, mark.set_aside, mark.is_shared);
+  return fmt::format("{} {} {} {} {} {} {} {:d} {} {}", run.job.number, run.job.birth, run.jobs_attempt,
+                     run.need, run.number, mark.found, mark.set_aside, mark.is_shared, mark.changed_after,
+                     mark.changed_until);
 }
 
 // One output, with its marks.
@@ -46,10 +53,13 @@ class Output {
   Output(const local::MarkRun& request, const std::string& file, int start, int marks, SharedPaths* shared);
 
   void begin();
+  void list_leftovers(std::vector<std::string>& files) const;
   void finish();
 
  private:
   std::int64_t size_at(const fs::path& path) const;
+  void list_changes(const fs::path& folder, std::size_t depth, Changes& changes) const;
+  Changes changes_in_folder() const;
   void refresh(int folder, const std::string& path) const;
   std::optional<Mark> read(const std::string& name) const;
   bool create(const Mark& mark) const;
@@ -87,15 +97,37 @@ std::int64_t Output::size_at(const fs::path& path) const {
   return S_ISREG(found.stx_mode) ? static_cast<std::int64_t>(found.stx_size) : other_thing;
 }
 
+// Links are not followed, and hidden files are taken for temporary ones.
+void Output::list_changes(const fs::path& folder, std::size_t depth, Changes& changes) const {
+  constexpr std::size_t deepest_folder = 64;
+  for (const std::string& name : names_in(start_, folder).value_or(std::set<std::string>())) {
+    const fs::path path = folder / name;
+    struct statx found {};
+    if (name.starts_with('.') || statx(start_, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC,
+                                       STATX_BASIC_STATS, &found) != 0)
+      continue;
+    if (S_ISDIR(found.stx_mode) && depth < deepest_folder) list_changes(path, depth + 1, changes);
+    if (S_ISREG(found.stx_mode))
+      changes.emplace(Duration(found.stx_ctime.tv_sec * 1s + found.stx_ctime.tv_nsec * 1ns).count(), path);
+  }
+}
+
+Changes Output::changes_in_folder() const {
+  Changes changes;
+  if (const auto found = fresh_status(shared_, start_, file_); found && S_ISDIR(found->stx_mode))
+    list_changes(file_, 0, changes);
+  return changes;
+}
+
 std::optional<Mark> Output::read(const std::string& name) const {
   refresh(marks_, name);
-  std::string text(256, '\0');
+  std::string text(512, '\0');
   text.resize(std::max<ssize_t>(readlinkat(marks_, name.c_str(), text.data(), text.size()), 0));
   Mark mark;
   Run& run = mark.run;
   std::istringstream fields(text);
   fields >> run.job.number >> run.job.birth >> run.jobs_attempt >> run.need >> run.number >> mark.found >>
-      mark.set_aside >> mark.is_shared;
+      mark.set_aside >> mark.is_shared >> mark.changed_after >> mark.changed_until;
   return fields ? std::optional(mark) : std::nullopt;
 }
 
@@ -130,6 +162,8 @@ void Output::begin() {
   const Run& run = request_.run;
   const std::int64_t size = size_at(file_);
   Mark own{run, size};
+  if (const Changes changes = size == other_thing ? changes_in_folder() : Changes(); !changes.empty())
+    own.changed_after = own.changed_until = changes.rbegin()->first;
   std::optional<Mark> earlier;
   if (run.number > 1 || run.jobs_attempt > 1) earlier = read(running_);
   if (!earlier && run.number > 1) {
@@ -150,12 +184,24 @@ void Output::begin() {
     return;
   }
   own.set_aside = earlier->set_aside;
-  if (earlier->shows_remade(size)) {
-    // A checkpoint may say how much of the file has been written.
-    const bool is_in_use = size != 0 && request_.step == local::MarkRun::Step::go_on_from_checkpoint;
-    own.found = !is_in_use && set_aside(size, own) ? nothing : earlier->found;
-  }
+  // A checkpoint may say how much has been written.
+  const bool is_in_use = size != 0 && request_.step == local::MarkRun::Step::go_on_from_checkpoint;
+  if (earlier->shows_remade(size)) own.found = !is_in_use && set_aside(size, own) ? nothing : earlier->found;
+  own.changed_after = std::min(own.changed_after, earlier->changed_after);
+  if (is_in_use) own.changed_until = own.changed_after;
   replace(own);
+}
+
+void Output::list_leftovers(std::vector<std::string>& files) const {
+  constexpr std::size_t most_leftovers = 2;  // One may be the log.
+  const std::optional<Mark> mark = read(running_);
+  if (!mark || mark->is_shared || mark->changed_after == mark->changed_until ||
+      (request_.run.is_inner && !mark->is_of_need(request_.run)))
+    return;
+  for (const auto& [time, file] : changes_in_folder()) {
+    if (time > mark->changed_after && time <= mark->changed_until && files.size() < most_leftovers)
+      files.push_back(file);
+  }
 }
 
 void Output::finish() {
@@ -179,15 +225,17 @@ OrErrno<local::Reply> mark_run(const local::MarkRun& request, SharedPaths* share
   OrErrno<os::Fd> marks = os::open_own_folder(request.marks);
   if (!marks && begins) marks = os::enter_own_folder(request.marks);
   if (!marks) return tl::unexpected(marks.error());
+  std::vector<std::string> leftovers;
   for (const std::string& file : request.files) {
     Output output(request, file, start.get(), marks->get(), shared);
     if (begins) {
       output.begin();
+      output.list_leftovers(leftovers);
     } else {
       output.finish();
     }
   }
-  return {};
+  return local::Reply{.digest = encode(leftovers)};
 }
 
 }  // namespace vproc::files

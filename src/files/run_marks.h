@@ -3,6 +3,9 @@
 // aside* what an unfinished one has made, under a hidden name beside it, until a run is done. A write that
 // lands late then goes to that file too. journal/whole-pictures.md
 //
+// Nothing in a folder is set aside, since others may write there too. The next run must write again each file
+// that has changed there, or it has failed.
+//
 // A mark is a symbolic link, which is made whole by one call. If it is lost, nothing is set aside, and a run
 // that then leaves the file as it was has failed.
 #pragma once
@@ -14,7 +17,8 @@ namespace vproc::files {
 
 class SharedPaths;
 
-// As those of receipts.h.
+// As those of receipts.h. To begin a run again changes nothing. It gives Reply::digest: the encoded names of
+// some files in folders that are still as an unfinished run left them.
 OrErrno<local::Reply> mark_run(const local::MarkRun& request, SharedPaths* shared);
 
 }  // namespace vproc::files

@@ -103,13 +103,17 @@ void Outcomes::leave_loose(const Job& job, const Pledge& pledge) {
 // SIGKILL can bring about, the files may be another attempt's, and half written.
 void Outcomes::stamp(const Vproc& process, const RunPtr& run, local::Stamp request, const Replied& then) {
   request.path = run->pledge.folder.path;
+  ask(process, run, std::move(request), then);
+}
+
+void Outcomes::ask(const Vproc& process, const RunPtr& run, local::Request request, const Replied& then) {
   const auto stamped = [this, run, request, then](const OrErrno<local::Reply>& reply) {
     const Vproc* ended = kernel_.awaiting_receipt(run->pid);
     if (ended == nullptr) return;
     if (reply || (reply.error() != too_many_agents && reply.error() != out_of_processes))
       return then(*ended, reply.map(&local::Reply::digest));
     postponed_.emplace_back([this, run, request, then] {
-      if (const Vproc* still = kernel_.awaiting_receipt(run->pid)) stamp(*still, run, request, then);
+      if (const Vproc* still = kernel_.awaiting_receipt(run->pid)) ask(*still, run, request, then);
     });
     shortage_timer_.set_within(rest_in_shortage);
   };
@@ -126,13 +130,28 @@ void Outcomes::look_at_outputs(const Vproc& process, const RunPtr& run) {
     }
     if (const Verdict verdict = verdict_on(run->evidence); verdict.kind == Verdict::Kind::failed)
       return carry_out(ended, run, verdict);
-    if (Kernel::has_had_key_look(ended)) return check_sizes(ended, run);
-    compare_inputs(ended, run);
+    look_for_leftovers(ended, run);
   };
   stamp(process, run, {.files = run->pledge.outputs, .is_of_each = true, .log = run->pledge.log}, stamped);
 }
 
+void Outcomes::look_for_leftovers(const Vproc& process, const RunPtr& run) {
+  const local::MarkRun& request = run->pledge.marks;
+  if (request.files.empty() || (request.run.number == 1 && request.run.jobs_attempt < 2))
+    return check_sizes(process, run);
+  ask(process, run, request, [this, run](const Vproc& ended, const OrErrno<std::string>& reply) {
+    const Pledge& pledge = run->pledge;
+    for (const std::string& file :
+         decode<std::vector<std::string>>(reply.value_or("")).value_or(std::vector<std::string>())) {
+      run->evidence.has_leftover |=
+          path_of(pledge, file).lexically_normal() != path_of(pledge, pledge.log).lexically_normal();
+    }
+    check_sizes(ended, run);
+  });
+}
+
 void Outcomes::check_sizes(const Vproc& process, const RunPtr& run) {
+  if (!Kernel::has_had_key_look(process)) return compare_inputs(process, run);
   const auto one_less = after_all(run->pledge.outputs.size(), [this, run] {
     if (const Vproc* ended = kernel_.awaiting_receipt(run->pid)) compare_inputs(*ended, run);
   });

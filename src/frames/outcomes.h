@@ -39,7 +39,9 @@ class Outcomes {
 
   void judge(const Vproc& process, Status status, const RunPtr& run);
   void stamp(const Vproc& process, const RunPtr& run, local::Stamp request, const Replied& then);
+  void ask(const Vproc& process, const RunPtr& run, local::Request request, const Replied& then);
   void look_at_outputs(const Vproc& process, const RunPtr& run);
+  void look_for_leftovers(const Vproc& process, const RunPtr& run);
   void check_sizes(const Vproc& process, const RunPtr& run);
   void compare_inputs(const Vproc& process, const RunPtr& run);
   void flush(const Vproc& process, const RunPtr& run);

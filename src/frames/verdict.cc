@@ -40,6 +40,11 @@ std::string reason_to_fail(const Evidence& run) {
   for (const Evidence::Output& output : run.outputs) {
     if (std::string fault = fault_of(output); !fault.empty()) return fault;
   }
+  if (run.has_leftover) {
+    return "a folder of its -o has a file that an unfinished run left, and that this one did not write "
+           "again: "
+           "remove that, or name each file with -o";
+  }
   // A look for a key and a filter's read are the same calls. A filter that stopped at the error made nothing.
   if (run.has_empty_output_after_key_look) {
     return "it read its stdin, which it does not get, and a file of its -o is empty: redirect inside the "

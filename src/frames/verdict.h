@@ -19,6 +19,7 @@ struct Evidence {
   Doubt doubt = Doubt::none;
   std::vector<Output> outputs;
   bool has_empty_output_after_key_look = false;
+  bool has_leftover = false;  // A file in a folder of them is as an unfinished run left it.
   int flush_error = 0;
   // These bear only on the receipt.
   bool is_pledged_receipt = true;
