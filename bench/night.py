@@ -12,6 +12,7 @@ It prints a JSON object for each seed, and exits with 1 if any has faults. $VP n
 import argparse
 import itertools
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -26,7 +27,7 @@ from nights.shots import Shot, draw_shots
 
 HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent / "tests/e2e"))
-from rig import Rig  # noqa: E402
+from rig import Rig, log_in  # noqa: E402
 
 EVERY_MISHAP = "script,script,coordinator,worker,reclaim,reclaim,sick,blackout"
 SECONDS_A_MISHAP = 10  # The shots have enough work to fill the farm for so long.
@@ -68,7 +69,7 @@ def night(rig: Any, options: argparse.Namespace, seed: int) -> dict[str, Any]:
         mishaps.kinds[kind]()
     faults = [fault for shot in shots for fault in fault_of_job(rig, shot)]
     took = time.monotonic() - began
-    figures, wrongs = judge(shots, rig.files, records, mishaps.cuts)
+    figures, wrongs = judge(shots, rig.files, records, mishaps.cuts, has_checkpoints=not options.skips)
     faults += mishaps.faults + wrongs
     if options.keep:
         for name, words in ("jobs", ["jobs", "--json"]), ("processes", ["ps"]):
@@ -86,13 +87,18 @@ def main() -> int:
     parser.add_argument("--cores", type=int, default=4, help="of each machine")
     parser.add_argument("--shots", type=int, default=6)
     parser.add_argument("--frame", type=float, default=6, help="the median frame's length in seconds")
-    parser.add_argument("--mishaps", default=EVERY_MISHAP, help=f"they come in a random order (default {EVERY_MISHAP})")
+    parser.add_argument("--mishaps", default=EVERY_MISHAP,
+                        help=f"they come in a random order (default {EVERY_MISHAP}); there are also stall-drain and stall-kill")
     parser.add_argument("--seconds", type=float, help=f"for which the work would fill the farm (default {SECONDS_A_MISHAP} a mishap)")
     parser.add_argument("--need", default="--retry 8 --on fail", help="options for every frame (default %(default)s)")
     parser.add_argument("--evict", type=lambda text: text.split(","), default="USR1:1,park",
                         help="the shots take these in turn (default %(default)s)")
+    parser.add_argument("--skips", action="store_true", help="frames skip a picture that exists, and keep no checkpoint, so waste is not judged")
     parser.add_argument("--keep", type=Path, help="a folder for the records and logs of each night")
     options = parser.parse_args()
+    log_in()
+    if options.skips:
+        os.environ["SKIPS"] = "1"
     is_sound = True
     for seed in options.seeds:
         rig = Rig(options.machines, "--cores", options.cores, "--memory", f"{options.cores}G", nfs=True)

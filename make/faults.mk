@@ -17,6 +17,7 @@ faults-rig: faults-programs
 # For example: make night NIGHT='1 2 3 --machines 12'.
 night: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B bench/night.py $(NIGHT)
+	VP=$(abspath $(BUILD))/bin/vp python3 -B bench/night.py --skips --mishaps script,worker,reclaim,stall-drain,stall-kill,blackout $(NIGHT)
 
 faults-work: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/farm_work.py $(BUILD)/$@ $(FAULTS)

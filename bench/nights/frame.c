@@ -5,7 +5,8 @@
 //
 // The picture has a line for each step, made from the scene. At SIGUSR1 or SIGTERM the frame keeps what it
 // has, and exits with 0, as renderers do. With VP_RESUME=1 it goes on from its copy in VP_CHECKPOINT. It
-// fails on a machine that has the file SICK.
+// fails on a machine that has the file SICK. If SKIPS is set, it keeps no checkpoint, and does nothing if the
+// picture exists.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -54,6 +55,11 @@ static int render(int record, int steps, const char* scene_path, const char* pic
     note(record, "failed");
     return 1;
   }
+  const int skips = getenv("SKIPS") != NULL;
+  if (skips && access(picture_path, F_OK) == 0) {
+    note(record, "skipped");
+    return 0;
+  }
   char scene[line_size - 8] = "";
   FILE* scene_file = fopen(scene_path, "r");
   require(scene_file != NULL && fscanf(scene_file, "%23s", scene) == 1, scene_path);
@@ -62,7 +68,7 @@ static int render(int record, int steps, const char* scene_path, const char* pic
   const char* resume = getenv("VP_RESUME");
   char work_path[4096], line[line_size + 8];
   snprintf(work_path, sizeof work_path, "%s/work", getenv("VP_CHECKPOINT"));
-  const int work = open(work_path, O_RDWR | O_CREAT | (resume != NULL && *resume == '1' ? 0 : O_TRUNC), 0644);
+  const int work = open(skips ? "/dev/null" : work_path, O_RDWR | O_CREAT | (resume != NULL && *resume == '1' ? 0 : O_TRUNC), 0644);
   require(work >= 0, work_path);
   const int picture = open(picture_path, O_WRONLY | O_CREAT | O_TRUNC, 0644);
   require(picture >= 0, picture_path);

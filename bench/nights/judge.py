@@ -24,7 +24,7 @@ class Run:
     ended: float
     machines: list[str]
     steps: int
-    outcome: str  # finished, stopped or failed; otherwise it was killed.
+    outcome: str  # finished, stopped, skipped or failed; otherwise it was killed.
 
     def died_in(self, cut: Cut) -> bool:
         """One that had just finished may have died before its output was safe."""
@@ -48,7 +48,8 @@ def read_records(folder: Path) -> tuple[dict[str, list[Run]], dict[str, float]]:
     return {frame: sorted(some, key=lambda run: run.began) for frame, some in runs.items()}, reported
 
 
-def judge(shots: list[Shot], files: Path, records: Path, cuts: list[Cut]) -> tuple[dict[str, float], list[str]]:
+def judge(shots: list[Shot], files: Path, records: Path, cuts: list[Cut],
+          has_checkpoints: bool = True) -> tuple[dict[str, float], list[str]]:
     """The night's figures, with work in core-seconds, and what went wrong."""
     runs, reported = read_records(records)
     faults = []
@@ -65,6 +66,8 @@ def judge(shots: list[Shot], files: Path, records: Path, cuts: list[Cut]) -> tup
                 faults.append(f"{frame} was rendered again after it had been reported")
             elif not own or own[-1].outcome not in ("finished", "stopped") or own[-1].ended > reported[frame]:
                 faults.append(f"{frame} was reported before it had finished")
+            if any(run.outcome == "skipped" for run in own):
+                faults.append(f"{frame} found the picture of an unfinished run")
             if any(later.began < earlier.ended for earlier, later in itertools.combinations(own, 2)):
                 faults.append(f"two runs of {frame} overlap")
             beyond = max(0, sum(run.steps for run in own) - steps)
@@ -73,7 +76,7 @@ def judge(shots: list[Shot], files: Path, records: Path, cuts: list[Cut]) -> tup
             waste += max(0, beyond - cut_off) * STEP * shot.cores
             excused += min(beyond, cut_off) * STEP * shot.cores
     wasted = waste / needed
-    if wasted >= MOST_WASTE:
+    if wasted >= MOST_WASTE and has_checkpoints:
         faults.append(f"{wasted:.1%} of the work was wasted, beyond what died with its machine")
     every = [run for some in runs.values() for run in some]
     outcomes = collections.Counter(run.outcome for run in every)

@@ -18,7 +18,8 @@ class Mishaps:
         self.seen_parked = 0  # Frames that had not yet gone on when their machine was empty.
         self.kinds: dict[str, Callable[[], None]] = {
             "script": self.lose_script, "coordinator": self.lose_coordinator, "worker": self.lose_worker,
-            "reclaim": self.reclaim, "sick": self.sicken, "blackout": lambda: self.cut_power(*rig.machines)}
+            "reclaim": self.reclaim, "sick": self.sicken, "stall-drain": self.drain_in_stall, "stall-kill": self.kill_in_stall,
+            "blackout": lambda: self.cut_power(*rig.machines)}
 
     def cut_power(self, *machines: int) -> None:
         for machine in machines:
@@ -61,6 +62,22 @@ class Mishaps:
         self.rig.power_on(machine)
         self.rig.must("undrain", machine)
         self.rig.await_all_up()
+
+    def drain_in_stall(self) -> None:
+        machine = self.any_worker()
+        self.rig.stall(machine)
+        self.rig.vp("drain", "--deadline", NOTICE, "--timeout", OUTAGE, machine)  # It cannot finish.
+        self.rig.unstall(machine)
+        self.rig.must("undrain", machine)
+
+    def kill_in_stall(self) -> None:
+        machine = self.any_worker()
+        self.rig.stall(machine)
+        for row in self.rig.ask("ps"):
+            if row["node"] == machine and row["command"].startswith("../frame render"):
+                self.rig.vp("kill", "-s", "KILL", row["pid"])
+        time.sleep(OUTAGE)
+        self.rig.unstall(machine)
 
     def sicken(self) -> None:
         machine = self.rig.on(self.rng.choice(self.rig.machines))

@@ -39,6 +39,12 @@ def obstacle(nfs=False):
     return None
 
 
+def log_in():
+    """Gives this process, and so the jobs that it submits, the environment of a login by ssh."""
+    lines = (Path(__file__).resolve().parents[1] / "cases/lib/login.env").read_text().splitlines()
+    os.environ.update(line.split("=", 1) for line in lines)
+
+
 def address(machine):
     return f"198.18.0.{machine}"  # From the range for benchmarks. The switch leads nowhere else.
 

@@ -19,7 +19,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "e2e"))
 from harness import ROOT  # noqa: E402
-from rig import Rig, address  # noqa: E402
+from rig import Rig, address, log_in  # noqa: E402
 
 OWN_MACHINES, CORES, FRAMES_EACH, PATIENCE, SKIPPED = 3, 4, 2, 300, 77
 FRAME = """#!/bin/sh
@@ -147,6 +147,7 @@ def run(options, rig):
 
 
 def main():
+    log_in()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--machines", type=int, default=100, choices=range(1, 241), metavar="1-240")

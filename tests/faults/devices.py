@@ -15,7 +15,7 @@ import unittest
 from pathlib import Path
 
 from history import History, load
-from on_rig import SKIPPED, MachineFaults, Rig
+from on_rig import SKIPPED, MachineFaults, Rig, log_in
 
 NODES_EACH, GPUS_EACH, PATIENCE = 2, 2, 120
 FRAME = """#!/bin/bash
@@ -85,6 +85,7 @@ def run(options, rig, folder):
 
 
 def main():
+    log_in()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--machines", type=int, default=6)

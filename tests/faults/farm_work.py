@@ -25,7 +25,7 @@ import unittest
 from pathlib import Path
 
 from history import History, load, now
-from on_rig import CALM, ETCD_MACHINES, SKIPPED, MachineFaults, Rig
+from on_rig import CALM, ETCD_MACHINES, SKIPPED, MachineFaults, Rig, log_in
 from rig_neighbours import Neighbours
 
 WORK = Path(__file__).resolve().with_name("work")
@@ -259,6 +259,7 @@ def run(options):
 
 
 def main():
+    log_in()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, help="for the record and the logs")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))

@@ -28,7 +28,7 @@ from rig_neighbours import Neighbours
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
 from harness import ROOT  # noqa: E402
-from rig import Rig  # noqa: E402
+from rig import Rig, log_in  # noqa: E402
 
 SKIPPED = 77
 ETCD_MACHINES = (1, 2, 3)
@@ -184,6 +184,7 @@ def run(options, size):
 
 
 def main():
+    log_in()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("size", choices=SIZES)
     parser.add_argument("--folder", type=Path, help="for the record, the logs and the timeline")
