@@ -11,6 +11,21 @@
 
 A node looks every 50 ms at whether its orphans include a need, while it has orphans. An orphan that became a need within that time of its node's death is told of only as a lost process.
 
+## Every process
+
+The rule below still guessed which process stood for a need: one that vsh had seen to hold a `need`, or that had waited for one on its parent's node. It missed a far wrapper, a `tee` and bash's `prepare && need`, each with status 0 ([frames-9006](bugs/frames-9006.md)).
+
+| Option | Verdict |
+|---|---|
+| Report to far parents which child leads to a need | It mends one of the three. No report covers a need that is still to come |
+| Any loss fails any job | A script that only spreads its commands should keep its status, as on one machine |
+| **Any loss fails a job that has `--retry` or `--need`, or runs a need** | Built |
+
+Nodes tell of each loss that no attempt covers, and the record decides. It already learns that a job has needs, from the message that comes before the first is queued, so this costs no message and holds if the lost node alone had them.
+The two facts are kept apart in the record, since a job may run its first need after a loss.
+
+What a need has left in its own session still counts after its command has given 0. It holds the need's room, and may be a renderer that a launcher has left. A helper in another session does not count, nor one whose parent the need has killed.
+
 ## One rule
 
 If a failure or a deadline ends a need, and `need --retry` does not run it again, the job has lost work. `vp run --allow-loss` turns that off. The two sections after this one tell what it replaced.

@@ -6,8 +6,6 @@ The script had `prepare && need render &`, and no final `wait`.
 
 **Cause.** `Kernel::has_orphaned_need` knew only needs that had been asked for.
 
-**Fix.** vsh marks each `&` command that has a `need` among its commands or functions, and its loss counts as a need's. Counting every orphan would fail a finished shot for a progress bar.
-
-**Not mended.** A `need` that is still to come in a real shell, or in another script, cannot be seen.
+**Fix.** vsh first marked each `&` command that had a `need` among its commands, which could not see one in a real shell or another script. Now [every lost process counts](frames-9006.md).
 
 **Test.** `shot-that-loses-a-frame-before-its-need-does-not-give-0`.

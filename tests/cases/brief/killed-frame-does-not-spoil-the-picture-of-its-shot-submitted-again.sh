@@ -13,7 +13,7 @@ expect 0 ''
 on 3 vp cluster restart 3 >/dev/null
 for node in 2 3; do
 	try "again$node" 30 on "$node" env -C files vp run --place here "${shot[@]}"
-	control || [[ $status = 1 && $seen = *"job $job had the same command"* ]] || fail "$seen"
+	control || [[ $status = 1 && $seen = *"job $job, which had the same command"* ]] || fail "$seen"
 done
 signal CONT "view$slow"
 within 30 on 2 env -C files vp run --place here "${shot[@]}" || fail "it is still refused after the mount has woken"

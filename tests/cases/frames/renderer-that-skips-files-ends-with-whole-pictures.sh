@@ -37,7 +37,7 @@ for attempt in fails succeeds; do
 	[ $attempt = succeeds ] || trigger touch bad.resumed
 	on 1 vp resume shot >/dev/null
 	try resumed 30 on 1 vp wait shot
-	[ $attempt = succeeds ] || control || grep -qx half out/.resumed.unfinished1 || fail "the half picture was not kept: $(ls -A out | xargs)"
+	[ $attempt = succeeds ] || control || grep -qx half out/.resumed.unfinished1 || fail "the half picture was not kept: $(ls -A out | paste -sd" ")"
 done
 expect 0 ''
-[[ $(xargs <out/resumed) = 'half rest' && $(ls -A out | xargs) = 'a b c d e resumed retried' ]] || fail "the shot has left: $(grep -r . out | xargs)"
+[[ $(xargs <out/resumed) = 'half rest' && $(ls -A out | paste -sd" ") = 'a b c d e resumed retried' ]] || fail "the shot has left: $(grep -r . out | xargs)"

@@ -5,6 +5,7 @@ cat >frame <<END
 #!/bin/sh
 printf \$VP_RESUME >>\$1.resumes
 [ \$VP_ATTEMPT != 1 ] || { echo part | tee \$1.out >"\$VP_CHECKPOINT/work"; exec sleep 600; }
+echo whole >\$1.out
 $(either : 'exit 0')
 case \$1:\$VP_ATTEMPT in
 cut:3) : >cut.again; exec sleep 600 ;;
