@@ -20,10 +20,13 @@ namespace {
 
 namespace fs = std::filesystem;
 using Run = local::MarkRun::Run;
+using Step = local::MarkRun::Step;
+using Found = local::MarkRun::Found;
 using Changes = std::multimap<std::int64_t, std::string>;  // Files, by when each was last changed.
 
 // What a name leads to, if it is not a regular file with that many bytes.
 constexpr std::int64_t nothing = -1, other_thing = -2;
+constexpr std::int64_t unknown = -1;
 
 // It is stored as its fields, in decimal and in this order. A later release may add more.
 struct Mark {
@@ -31,20 +34,25 @@ struct Mark {
   std::int64_t found = other_thing;
   std::uint32_t set_aside = 0;  // The highest number that a file has been set aside under.
   bool is_shared = false;       // Two needs write the file.
-  // For a folder: unfinished runs have left the files that were last changed after the first of these times,
-  // and not after the second. Both are by the clock of the folder's server.
+  // Unfinished runs have left the files that were last changed after the first of these times, and not after
+  // the second. Both are by the clock of the files' server.
   std::int64_t changed_after = 0, changed_until = 0;
+  std::int64_t left = unknown;  // When the file had last changed as the run failed, or 0 if there was none.
 
   bool is_of_need(const Run& other) const { return run.job == other.job && run.need == other.need; }
   // A file that has only grown or been patched may still hold what was found, as a log or a database does.
   bool shows_remade(std::int64_t size) const { return size >= 0 && (found == nothing || size < found); }
 };
 
+std::int64_t time_of_change(const struct statx& file) {
+  return Duration(file.stx_ctime.tv_sec * 1s + file.stx_ctime.tv_nsec * 1ns).count();
+}
+
 std::string text_of(const Mark& mark) {
   const Run& run = mark.run;
-  return fmt::format("{} {} {} {} {} {} {} {:d} {} {}", run.job.number, run.job.birth, run.jobs_attempt,
+  return fmt::format("{} {} {} {} {} {} {} {:d} {} {} {}", run.job.number, run.job.birth, run.jobs_attempt,
                      run.need, run.number, mark.found, mark.set_aside, mark.is_shared, mark.changed_after,
-                     mark.changed_until);
+                     mark.changed_until, mark.left);
 }
 
 // One output, with its marks.
@@ -53,13 +61,16 @@ class Output {
   Output(const local::MarkRun& request, const std::string& file, int start, int marks, SharedPaths* shared);
 
   void begin();
-  void list_leftovers(std::vector<std::string>& files) const;
-  void finish();
+  void check(Found& found) const;
+  void fail() const;
+  void finish(Found& found) const;
 
  private:
   std::int64_t size_at(const fs::path& path) const;
   void list_changes(const fs::path& folder, std::size_t depth, Changes& changes) const;
-  Changes changes_in_folder() const;
+  Changes changes() const;  // Of the file, or of those in the folder.
+  std::optional<Mark> own_mark() const;
+  bool is_beginning_of_file(const fs::path& aside) const;
   void refresh(int folder, const std::string& path) const;
   std::optional<Mark> read(const std::string& name) const;
   bool create(const Mark& mark) const;
@@ -107,15 +118,15 @@ void Output::list_changes(const fs::path& folder, std::size_t depth, Changes& ch
                                        STATX_BASIC_STATS, &found) != 0)
       continue;
     if (S_ISDIR(found.stx_mode) && depth < deepest_folder) list_changes(path, depth + 1, changes);
-    if (S_ISREG(found.stx_mode))
-      changes.emplace(Duration(found.stx_ctime.tv_sec * 1s + found.stx_ctime.tv_nsec * 1ns).count(), path);
+    if (S_ISREG(found.stx_mode)) changes.emplace(time_of_change(found), path);
   }
 }
 
-Changes Output::changes_in_folder() const {
+Changes Output::changes() const {
   Changes changes;
-  if (const auto found = fresh_status(shared_, start_, file_); found && S_ISDIR(found->stx_mode))
-    list_changes(file_, 0, changes);
+  const auto found = fresh_status(shared_, start_, file_);
+  if (found && S_ISDIR(found->stx_mode)) list_changes(file_, 0, changes);
+  if (found && S_ISREG(found->stx_mode)) changes.emplace(time_of_change(*found), file_);
   return changes;
 }
 
@@ -127,7 +138,7 @@ std::optional<Mark> Output::read(const std::string& name) const {
   Run& run = mark.run;
   std::istringstream fields(text);
   fields >> run.job.number >> run.job.birth >> run.jobs_attempt >> run.need >> run.number >> mark.found >>
-      mark.set_aside >> mark.is_shared >> mark.changed_after >> mark.changed_until;
+      mark.set_aside >> mark.is_shared >> mark.changed_after >> mark.changed_until >> mark.left;
   return fields ? std::optional(mark) : std::nullopt;
 }
 
@@ -162,8 +173,8 @@ void Output::begin() {
   const Run& run = request_.run;
   const std::int64_t size = size_at(file_);
   Mark own{run, size};
-  if (const Changes changes = size == other_thing ? changes_in_folder() : Changes(); !changes.empty())
-    own.changed_after = own.changed_until = changes.rbegin()->first;
+  if (const Changes now = size == nothing ? Changes() : changes(); !now.empty())
+    own.changed_after = own.changed_until = now.rbegin()->first;
   std::optional<Mark> earlier;
   if (run.number > 1 || run.jobs_attempt > 1) earlier = read(running_);
   if (!earlier && run.number > 1) {
@@ -185,31 +196,65 @@ void Output::begin() {
   }
   own.set_aside = earlier->set_aside;
   // A checkpoint may say how much has been written.
-  const bool is_in_use = size != 0 && request_.step == local::MarkRun::Step::go_on_from_checkpoint;
-  if (earlier->shows_remade(size)) own.found = !is_in_use && set_aside(size, own) ? nothing : earlier->found;
-  own.changed_after = std::min(own.changed_after, earlier->changed_after);
-  if (is_in_use) own.changed_until = own.changed_after;
+  const bool is_in_use = size != 0 && request_.step == Step::go_on_from_checkpoint;
+  // What a failed attempt has left running may write for a moment more.
+  const bool is_anothers = earlier->left == 0 || (earlier->left != unknown && !earlier->is_of_need(run) &&
+                                                  earlier->left != own.changed_until);
+  if (earlier->shows_remade(size) && !is_anothers)
+    own.found = !is_in_use && set_aside(size, own) ? nothing : earlier->found;
+  if (size == other_thing ? !is_in_use : is_in_use && !is_anothers)
+    own.changed_after = std::min(own.changed_after, earlier->changed_after);
   replace(own);
 }
 
-void Output::list_leftovers(std::vector<std::string>& files) const {
-  constexpr std::size_t most_leftovers = 2;  // One may be the log.
+// A kept frame that goes on in a later attempt of its job has the mark of its first need.
+std::optional<Mark> Output::own_mark() const {
   const std::optional<Mark> mark = read(running_);
-  if (!mark || mark->is_shared || mark->changed_after == mark->changed_until ||
-      (request_.run.is_inner && !mark->is_of_need(request_.run)))
-    return;
-  for (const auto& [time, file] : changes_in_folder()) {
-    if (time > mark->changed_after && time <= mark->changed_until && files.size() < most_leftovers)
-      files.push_back(file);
+  return mark && (!request_.run.is_inner || mark->is_of_need(request_.run)) ? mark : std::nullopt;
+}
+
+void Output::check(Found& found) const {
+  constexpr std::size_t most_leftovers = 2;  // One may be the log.
+  const std::optional<Mark> mark = own_mark();
+  if (!mark || mark->is_shared || mark->changed_after == mark->changed_until) return;
+  for (const auto& [time, file] : changes()) {
+    if (time <= mark->changed_after || time > mark->changed_until) continue;
+    if (file == file_) found.carried_over.push_back(file);
+    if (file != file_ && found.leftovers.size() < most_leftovers) found.leftovers.push_back(file);
   }
 }
 
-void Output::finish() {
-  const std::optional<Mark> mark = read(running_);
-  if (!mark || (request_.run.is_inner && !mark->is_of_need(request_.run))) return;
+// Whatever is written from now on is somebody else's.
+void Output::fail() const {
+  std::optional<Mark> mark = read(running_);
+  if (!mark || !mark->is_of_need(request_.run) || mark->run.number != request_.run.number) return;
+  const std::int64_t size = size_at(file_);
+  const Changes now = size >= 0 ? changes() : Changes();
+  if (size == other_thing) return;
+  mark->left = now.empty() ? 0 : now.begin()->first;
+  replace(*mark);
+}
+
+// Half a picture is no longer than a whole one, and begins with the same name of its format. Another job's
+// part of a list seldom does both.
+bool Output::is_beginning_of_file(const fs::path& aside) const {
+  const auto head_of = [this](const fs::path& path) {
+    const os::Fd file(openat(start_, path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    std::string head(4, '\0');
+    head.resize(std::max<ssize_t>(::read(file.get(), head.data(), head.size()), 0));
+    return head;
+  };
+  const std::string head = head_of(aside);
+  return size_at(aside) <= size_at(file_) && !head.empty() && head_of(file_).starts_with(head);
+}
+
+void Output::finish(Found& found) const {
+  const std::optional<Mark> mark = own_mark();
+  if (!mark) return;
   renameat(marks_, running_.c_str(), marks_, done_.c_str());
-  for (std::uint32_t number = mark->set_aside; number > 0; --number) {
-    if (size_at(aside(number)) < 0 || unlinkat(start_, aside(number).c_str(), 0) != 0) return;
+  for (std::uint32_t number = mark->set_aside; number > 0 && size_at(aside(number)) >= 0; --number) {
+    if (!is_beginning_of_file(aside(number)) || unlinkat(start_, aside(number).c_str(), 0) != 0)
+      found.has_kept_aside = true;
   }
 }
 
@@ -221,21 +266,19 @@ OrErrno<local::Reply> mark_run(const local::MarkRun& request, SharedPaths* share
   const os::Fd start(openat(route->folder, route->path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!start) return tl::unexpected(errno);
   if (shared != nullptr) std::ignore = walk(*shared, {.path = request.marks, .is_own_look = true});
-  const bool begins = request.step != local::MarkRun::Step::finish;
+  const bool begins = request.step == Step::begin || request.step == Step::go_on_from_checkpoint;
   OrErrno<os::Fd> marks = os::open_own_folder(request.marks);
   if (!marks && begins) marks = os::enter_own_folder(request.marks);
   if (!marks) return tl::unexpected(marks.error());
-  std::vector<std::string> leftovers;
+  Found found;
   for (const std::string& file : request.files) {
     Output output(request, file, start.get(), marks->get(), shared);
-    if (begins) {
-      output.begin();
-      output.list_leftovers(leftovers);
-    } else {
-      output.finish();
-    }
+    if (begins) output.begin();
+    if (request.step == Step::check) output.check(found);
+    if (request.step == Step::fail) output.fail();
+    if (request.step == Step::finish) output.finish(found);
   }
-  return local::Reply{.digest = encode(leftovers)};
+  return local::Reply{.digest = encode(found)};
 }
 
 }  // namespace vproc::files

@@ -17,8 +17,7 @@ namespace vproc::files {
 
 class SharedPaths;
 
-// As those of receipts.h. To begin a run again changes nothing. It gives Reply::digest: the encoded names of
-// some files in folders that are still as an unfinished run left them.
+// As those of receipts.h.
 OrErrno<local::Reply> mark_run(const local::MarkRun& request, SharedPaths* shared);
 
 }  // namespace vproc::files

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "base/callbacks.h"
 #include "frames/deed.h"
@@ -14,6 +15,8 @@ namespace vproc::frames {
 namespace {
 
 using Outcome = KernelHooks::Outcome;
+using Found = local::MarkRun::Found;
+using Step = local::MarkRun::Step;
 
 // What the core keeps until all of the need's processes have ended.
 struct DueReceipt {
@@ -92,7 +95,16 @@ void Outcomes::judge(const Vproc& process, Status status, const RunPtr& run) {
   if (gave_0 && run->evidence.doubt != Doubt::none) return carry_out(process, run, verdict_on(run->evidence));
   if (gave_0) return look_at_outputs(process, run);
   if (!Terms::Reasons{.fail = true}.include(status)) return run->done({});
-  conclude(process, run, {}, /*has_failed=*/true);
+  // One that is being killed may still be writing.
+  if (status.kind == Status::Kind::killed && run->evidence.was_cut_short) return run->done({});
+  fail(process, run, {});
+}
+
+void Outcomes::fail(const Vproc& process, const RunPtr& run, const Outcome& outcome) {
+  mark(process.job(), run->pledge.folder, run->pledge.marks, Step::fail, [this, run, outcome] {
+    if (const Vproc* ended = kernel_.awaiting_receipt(run->pid))
+      conclude(*ended, run, outcome, /*has_failed=*/true);
+  });
 }
 
 void Outcomes::leave_loose(const Job& job, const Pledge& pledge) {
@@ -128,26 +140,31 @@ void Outcomes::look_at_outputs(const Vproc& process, const RunPtr& run) {
       const bool is_local = files_.is_local(path_of(pledge, pledge.outputs[i]).lexically_normal().native());
       run->evidence.outputs.push_back({pledge.outputs_before.at(i), now[i], is_local});
     }
-    if (const Verdict verdict = verdict_on(run->evidence); verdict.kind == Verdict::Kind::failed)
-      return carry_out(ended, run, verdict);
-    look_for_leftovers(ended, run);
+    check_marks(ended, run);
   };
   stamp(process, run, {.files = run->pledge.outputs, .is_of_each = true, .log = run->pledge.log}, stamped);
 }
 
-void Outcomes::look_for_leftovers(const Vproc& process, const RunPtr& run) {
-  const local::MarkRun& request = run->pledge.marks;
-  if (request.files.empty() || (request.run.number == 1 && request.run.jobs_attempt < 2))
-    return check_sizes(process, run);
-  ask(process, run, request, [this, run](const Vproc& ended, const OrErrno<std::string>& reply) {
+void Outcomes::check_marks(const Vproc& process, const RunPtr& run) {
+  const auto checked = [this, run](const Vproc& ended, const OrErrno<std::string>& reply) {
     const Pledge& pledge = run->pledge;
-    for (const std::string& file :
-         decode<std::vector<std::string>>(reply.value_or("")).value_or(std::vector<std::string>())) {
+    const Found found = decode<Found>(reply.value_or("")).value_or(Found{});
+    for (const std::string& file : found.leftovers) {
       run->evidence.has_leftover |=
           path_of(pledge, file).lexically_normal() != path_of(pledge, pledge.log).lexically_normal();
     }
+    const std::set<std::string> carried_over(found.carried_over.begin(), found.carried_over.end());
+    for (std::size_t i = 0; i < pledge.outputs.size(); ++i)
+      run->evidence.outputs[i].is_carried_over = carried_over.contains(pledge.outputs[i]);
+    const Verdict verdict = verdict_on(run->evidence);
+    if (verdict.kind == Verdict::Kind::failed) return carry_out(ended, run, verdict);
     check_sizes(ended, run);
-  });
+  };
+  local::MarkRun request = run->pledge.marks;
+  if (request.files.empty() || (request.run.number == 1 && request.run.jobs_attempt < 2))
+    return checked(process, {});
+  request.step = Step::check;
+  ask(process, run, request, checked);
 }
 
 void Outcomes::check_sizes(const Vproc& process, const RunPtr& run) {
@@ -200,7 +217,7 @@ void Outcomes::carry_out(const Vproc& process, const RunPtr& run, const Verdict&
                        {.text = "a need has failed though its command gave 0, since " + verdict.reason,
                         .forbids_success = false});
     leave_loose(job, pledge);
-    return conclude(process, run, {.has_failed = true}, /*has_failed=*/true);
+    return fail(process, run, {.has_failed = true});
   }
   Outcome outcome;
   if (verdict.kind == Verdict::Kind::done)
@@ -212,7 +229,7 @@ void Outcomes::carry_out(const Vproc& process, const RunPtr& run, const Verdict&
   });
   if (verdict.kind == Verdict::Kind::done_without_receipt) {
     if (!verdict.reason.empty()) kernel_.add_notice(job.id, no_receipt(verdict.reason));
-    return mark_done(job, pledge.folder, pledge.marks, go_on);
+    return mark(job, pledge.folder, pledge.marks, Step::finish, go_on);
   }
   // Invariant: the record forbids the client to cut its file back before any receipt lets a writer be
   // skipped.
@@ -231,18 +248,29 @@ void Outcomes::conclude(const Vproc& process, const RunPtr& run, Outcome outcome
               lifetime_.guard([run, outcome = std::move(outcome)](const auto&) { run->done(outcome); }));
 }
 
-void Outcomes::mark_done(const Job& job, const WorkingFolder& folder, local::MarkRun marks,
-                         const std::function<void()>& done) {
+void Outcomes::mark(const Job& job, const WorkingFolder& folder, local::MarkRun marks, Step step,
+                    const std::function<void()>& done) {
   if (marks.files.empty()) return done();
-  marks.step = local::MarkRun::Step::finish;
-  files_.within(folder, [&] { files_.tend(job, marks, lifetime_.guard([done](const auto&) { done(); })); });
+  marks.step = step;
+  const auto marked = [this, id = job.id, done](const OrErrno<local::Reply>& reply) {
+    if (reply && decode<Found>(reply->digest).value_or(Found{}).has_kept_aside) {
+      kernel_.add_notice(
+          id, {.text = "a file of a need's -o was set aside after an unfinished run, and has been kept "
+                       "beside it as .NAME.unfinished1 or the like, since it may hold another's work",
+               .forbids_success = false});
+    }
+    done();
+  };
+  files_.within(folder, [&] { files_.tend(job, marks, lifetime_.guard(marked)); });
 }
 
 // The run is marked as done last, so that no failure leaves a whole picture with neither a receipt nor a
 // mark.
 void Outcomes::issue(const Job& job, const std::string& due, const std::function<void()>& issued) {
   const DueReceipt receipt = decode<DueReceipt>(due).value_or(DueReceipt{});
-  const std::function<void()> done = [=, this] { mark_done(job, receipt.folder, receipt.marks, issued); };
+  const std::function<void()> done = [=, this] {
+    mark(job, receipt.folder, receipt.marks, Step::finish, issued);
+  };
   const auto are_unused = std::make_shared<bool>(true);
   const auto one_less = after_all(receipt.side_files.size() + 1, [=, this, path = receipt.path] {
     if (*are_unused) return write_receipt(job, path, done);

@@ -41,15 +41,16 @@ class Outcomes {
   void stamp(const Vproc& process, const RunPtr& run, local::Stamp request, const Replied& then);
   void ask(const Vproc& process, const RunPtr& run, local::Request request, const Replied& then);
   void look_at_outputs(const Vproc& process, const RunPtr& run);
-  void look_for_leftovers(const Vproc& process, const RunPtr& run);
+  void check_marks(const Vproc& process, const RunPtr& run);
   void check_sizes(const Vproc& process, const RunPtr& run);
   void compare_inputs(const Vproc& process, const RunPtr& run);
   void flush(const Vproc& process, const RunPtr& run);
   void carry_out(const Vproc& process, const RunPtr& run, const Verdict& verdict);
   void conclude(const Vproc& process, const RunPtr& run, KernelHooks::Outcome outcome, bool has_failed);
   void leave_loose(const Job& job, const Pledge& pledge);
-  void mark_done(const Job& job, const WorkingFolder& folder, local::MarkRun marks,
-                 const std::function<void()>& done);
+  void fail(const Vproc& process, const RunPtr& run, const KernelHooks::Outcome& outcome);
+  void mark(const Job& job, const WorkingFolder& folder, local::MarkRun marks, local::MarkRun::Step step,
+            const std::function<void()>& done);
   void issue(const Job& job, const std::string& due, const std::function<void()>& issued);
   void write_receipt(const Job& job, const std::string& path, const std::function<void()>& done);
 

@@ -23,7 +23,7 @@ std::string describe(Doubt doubt) {
   return "";
 }
 
-std::string fault_of(const Evidence::Output& output) {
+std::string fault_of(const Evidence::Output& output, bool has_worked) {
   constexpr std::string_view advice = ": check the name that the command writes to";
   if (output.is_local) return "";
   if (output.now == Stamp::missing) return "a file of its -o was never made" + std::string(advice);
@@ -31,14 +31,18 @@ std::string fault_of(const Evidence::Output& output) {
     if (casts_doubt(error))
       return "a file of its -o cannot be looked at: " + local::explain_stamp_error(error);
   }
-  if (Stamp::error_in(output.now) != 0 || output.now != output.before) return "";
+  if (Stamp::error_in(output.now) != 0 || output.now != output.before ||
+      (output.is_carried_over && has_worked))
+    return "";
   return "a file of its -o was left as it was" + std::string(advice);
 }
 
 std::string reason_to_fail(const Evidence& run) {
   if (run.doubt != Doubt::none) return describe(run.doubt);
+  const bool has_worked =
+      std::ranges::any_of(run.outputs, [](const auto& output) { return output.now != output.before; });
   for (const Evidence::Output& output : run.outputs) {
-    if (std::string fault = fault_of(output); !fault.empty()) return fault;
+    if (std::string fault = fault_of(output, has_worked); !fault.empty()) return fault;
   }
   if (run.has_leftover) {
     return "a folder of its -o has a file that an unfinished run left, and that this one did not write "

@@ -12,8 +12,9 @@ namespace vproc::frames {
 // What is known of a run. What has yet to be found out is left as it would be if all were well.
 struct Evidence {
   struct Output {
-    std::string before, now;  // As local::Stamp::is_of_each gives them.
-    bool is_local = false;    // It is one machine's own, and may have been made on another than this.
+    std::string before, now;       // As local::Stamp::is_of_each gives them.
+    bool is_local = false;         // It is one machine's own, and may have been made on another than this.
+    bool is_carried_over = false;  // An earlier run has written it, from whose checkpoint this one went on.
   };
 
   Doubt doubt = Doubt::none;

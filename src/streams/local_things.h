@@ -117,7 +117,7 @@ struct Checkpoint {
   Step step = Step::open;
 };
 
-// Notes that a run of a `need -o` begins, or is done: see files/run_marks.h.
+// Notes that a run of a `need -o` begins or ends: see files/run_marks.h.
 struct MarkRun {
   struct Run {
     JobId job;
@@ -131,7 +131,14 @@ struct MarkRun {
   std::vector<std::string> files;
   std::string marks;  // Their folder, which is made if need be.
   Run run;
-  enum class Step : std::uint8_t { begin, go_on_from_checkpoint, finish } step = Step::begin;
+  enum class Step : std::uint8_t { begin, go_on_from_checkpoint, check, fail, finish } step = Step::begin;
+
+  struct Found {  // Each step gives this, encoded, as Reply::digest.
+    // For `check`. Those of `files` that an earlier run with the same checkpoint has written, and some files
+    // in folders that are still as an unfinished run left them.
+    std::vector<std::string> carried_over, leftovers;
+    bool has_kept_aside = false;  // For `finish`: a file that was set aside may be more than half a picture.
+  };
 };
 
 // A file of the user's. It need not exist.

@@ -41,6 +41,12 @@ TEST(Verdict, FailsARunInDoubtWhateverElseDeniesItAReceipt) {
   }
 }
 
+TEST(Verdict, CountsWhatACheckpointsRunHasWrittenOnlyIfThisOneHasWorkedToo) {
+  const Evidence::Output earlier{.before = "same", .now = "same", .is_carried_over = true};
+  EXPECT_EQ(verdict_on({.outputs = {earlier}}).kind, failed);
+  EXPECT_EQ(verdict_on({.outputs = {earlier, {missing, "new"}}}).kind, done);
+}
+
 TEST(Verdict, CannotJudgeADeviceOrAnotherMachinesFile) {
   const std::string device = Stamp::unknown(local::has_no_stamp);
   EXPECT_EQ(verdict_on({.outputs = {{device, device}}, .flush_error = local::has_no_stamp}).kind,

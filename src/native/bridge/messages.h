@@ -711,6 +711,7 @@ struct CouldNotStart {
 struct Exit {
   Key process = 0;
   Status status;
+  bool is_in_pid_namespace = false;  // There, the job's own signals do not pass through the core.
 };
 
 // Sent once, with all that the program has used.

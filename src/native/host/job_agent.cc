@@ -254,11 +254,14 @@ void JobAgent::on(const bridge::TerminalSignal& message) {
       message.target.kind == Scope::Kind::group ? Scope::Kind::group : Scope::Kind::process;
   const std::string name = encode(services_->node.roster().self()) + encode(services_->new_key());
   const RequestId id{std::uint64_t{3} << 62 | std::hash<std::string>{}(name), 1};
-  const Kill kill{{kind, {message.target.id.number}},
-                  {.signal = message.signal, .uid = link_->job().uid},
-                  message.signal == SIGHUP,
-                  /*begun_in=*/0,
-                  link_->job().id};
+  // The job has made this terminal. So like a parent's death, it casts doubt only if it reaches a need's
+  // command.
+  const Kill kill{
+      {kind, {message.target.id.number}},
+      {.signal = message.signal, .uid = link_->job().uid, .origin = SignalInfo::Origin::parents_death},
+      message.signal == SIGHUP,
+      /*begun_in=*/0,
+      link_->job().id};
   services_->node.kernel().kill(id, kill,
                                 [counted = terminal_signals_, weak = link_->weak_from_this()](Result<>) {
                                   if (const auto link = weak.lock()) link->send(bridge::TerminalSignalled{});

@@ -5,6 +5,7 @@
 
 #include "base/lifetime.h"
 #include "native/bridge/messages.h"
+#include "native/host/oom_kills.h"
 #include "native/host/pages.h"
 #include "native/host/unspread_jobs.h"
 #include "native/native_host.h"
@@ -34,6 +35,7 @@ struct Services {
   const NativeHost::StartShell start_shell;
   std::optional<ties::Places> places;
   ProgramHooks hooks;
+  OomKills oom_kills;
   bool may_copy_ahead = false;
   std::vector<HostPort> reconnects;
   std::string cluster;

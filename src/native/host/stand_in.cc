@@ -535,8 +535,12 @@ void StandIn::on(const bridge::Exit& exit) {
   if (is_gone_ || state_.order == Order::prepare) return;
   const auto& was_killed_for_memory = services_->hooks.was_killed_for_memory;
   const bool is_unexplained = exit.status == Status::killed(SIGKILL) && state_.order != Order::finish;
-  if (!is_unexplained || !was_killed_for_memory || !was_killed_for_memory(*self_))
+  if (!is_unexplained) return self_->exit(exit.status);
+  if (!was_killed_for_memory || !was_killed_for_memory(*self_)) {
+    if (!Kernel::has_died(*self_) && (!exit.is_in_pid_namespace || services_->oom_kills.take_one()))
+      self_->note_signal(SIGKILL, SignalNews::from_machine);
     return self_->exit(exit.status);
+  }
   self_->add_notice({.text = command_.substr(0, command_.find(' ')) +
                              " was killed for memory: it outgrew the memory of its need",
                      .forbids_success = false,

@@ -88,7 +88,7 @@ void RemoteVproc::note_fifo(const std::string& path, bool is_made) {
 void RemoteVproc::exit(Status status) {
   if (order_ == bridge::Order::prepare || has_exited_) return;
   has_exited_ = true;
-  tell(bridge::Exit{key_, status});
+  tell(bridge::Exit{key_, status, process_ != nullptr && process_->traits.is_in_pid_namespace});
   wake();
 }
 

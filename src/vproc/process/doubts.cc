@@ -32,14 +32,12 @@ void note_doubt_of_signal(const Residents& residents, Resident& target, const Si
   undertaking->note_signal(signal.signal, sender != nullptr ? sender->undertaking() : nullptr);
 }
 
-// A SIGKILL that the core has not delivered came from the process's machine, as when that is out of memory.
 void note_doubt_of_death(const Residents& residents, Resident& process) {
   Undertaking& undertaking = *process.undertaking();
   const Status death = *process.state.death();
   if (!has_fate(process)) {
     if (death == Status::out_of_memory()) undertaking.cast_doubt(Doubt::memory);
     if (death.is_loss()) undertaking.cast_doubt(Doubt::loss);
-    if (death == Status::killed(SIGKILL) && !process.has_had_sigkill) undertaking.cast_doubt(Doubt::signal);
   }
   for (Undertaking::Share& share : undertaking.shares) {
     if (share.outside_signals != 0 && share.doubt == Doubt::none) share.doubt = Doubt::signal;
