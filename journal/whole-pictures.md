@@ -29,6 +29,8 @@ Having the agent report those that are handled would miss `sigwait` and `signalf
 The mark is for each file, not each need, so that two needs find out that they share one. It is a symbolic link: one call makes it whole, and it needs no `fsync`, since losing it only makes the next run fail aloud.
 It is marked as done after the receipt has been written. A later attempt of the same need heeds even that, since a node may fail between the verdict and its report.
 
+We first took any such file for the run's own, and hid other jobs' work ([fixes-10101](bugs/fixes-10101.md)). One form of that is [open](bugs/frames-9015.md).
+
 A run that has a checkpoint keeps its files, since the checkpoint may say how much of them is written. Files in a folder are left, and the next run fails unless it writes each again.
 That fails a simulation which keeps its finished steps in a folder of `-o` and has no checkpoint. We cannot tell it from a renderer that skips half a layer.
 
