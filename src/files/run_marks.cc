@@ -20,7 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using Run = local::MarkRun::Run;
-using Step = local::MarkRun::Step;
+using RunStep = local::MarkRun::Step;
 using Found = local::MarkRun::Found;
 using Changes = std::multimap<std::int64_t, std::string>;  // Files, by when each was last changed.
 
@@ -60,7 +60,7 @@ class Output {
  public:
   Output(const local::MarkRun& request, const std::string& file, int start, int marks, SharedPaths* shared);
 
-  void begin();
+  void begin(Found& found);
   void check(Found& found) const;
   void fail() const;
   void finish(Found& found) const;
@@ -169,7 +169,7 @@ bool Output::set_aside(std::int64_t size, Mark& own) const {
   return true;
 }
 
-void Output::begin() {
+void Output::begin(Found& found) {
   const Run& run = request_.run;
   const std::int64_t size = size_at(file_);
   Mark own{run, size};
@@ -196,12 +196,13 @@ void Output::begin() {
   }
   own.set_aside = earlier->set_aside;
   // A checkpoint may say how much has been written.
-  const bool is_in_use = size != 0 && request_.step == Step::go_on_from_checkpoint;
+  const bool is_in_use = size != 0 && request_.step == RunStep::go_on_from_checkpoint;
   // What a failed attempt has left running may write for a moment more.
   const bool is_anothers = earlier->left == 0 || (earlier->left != unknown && !earlier->is_of_need(run) &&
                                                   earlier->left != own.changed_until);
   if (earlier->shows_remade(size) && !is_anothers)
     own.found = !is_in_use && set_aside(size, own) ? nothing : earlier->found;
+  found.has_kept_aside |= own.set_aside != earlier->set_aside;
   if (size == other_thing ? !is_in_use : is_in_use && !is_anothers)
     own.changed_after = std::min(own.changed_after, earlier->changed_after);
   replace(own);
@@ -224,10 +225,14 @@ void Output::check(Found& found) const {
   }
 }
 
-// Whatever is written from now on is somebody else's.
+// What was set aside comes back if the run has made nothing in its place. Whatever is written from now on is
+// somebody else's.
 void Output::fail() const {
   std::optional<Mark> mark = read(running_);
   if (!mark || !mark->is_of_need(request_.run) || mark->run.number != request_.run.number) return;
+  if (mark->set_aside != 0 && size_at(file_) == nothing &&
+      renameat(start_, aside(mark->set_aside).c_str(), start_, file_.c_str()) == 0)
+    --mark->set_aside;
   const std::int64_t size = size_at(file_);
   const Changes now = size >= 0 ? changes() : Changes();
   if (size == other_thing) return;
@@ -266,17 +271,17 @@ OrErrno<local::Reply> mark_run(const local::MarkRun& request, SharedPaths* share
   const os::Fd start(openat(route->folder, route->path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!start) return tl::unexpected(errno);
   if (shared != nullptr) std::ignore = walk(*shared, {.path = request.marks, .is_own_look = true});
-  const bool begins = request.step == Step::begin || request.step == Step::go_on_from_checkpoint;
+  const bool begins = request.step == RunStep::begin || request.step == RunStep::go_on_from_checkpoint;
   OrErrno<os::Fd> marks = os::open_own_folder(request.marks);
   if (!marks && begins) marks = os::enter_own_folder(request.marks);
   if (!marks) return tl::unexpected(marks.error());
   Found found;
   for (const std::string& file : request.files) {
     Output output(request, file, start.get(), marks->get(), shared);
-    if (begins) output.begin();
-    if (request.step == Step::check) output.check(found);
-    if (request.step == Step::fail) output.fail();
-    if (request.step == Step::finish) output.finish(found);
+    if (begins) output.begin(found);
+    if (request.step == RunStep::check) output.check(found);
+    if (request.step == RunStep::fail) output.fail();
+    if (request.step == RunStep::finish) output.finish(found);
   }
   return local::Reply{.digest = encode(found)};
 }

@@ -80,12 +80,17 @@ local::MarkRun marks_of(const Subject& need, const Deed& deed) {
   const auto whole = [&](const std::string& file) {
     return (std::filesystem::path(need.folder.path) / file).lexically_normal();
   };
-  std::set<std::filesystem::path> others{whole(deed.log)};
-  std::ranges::transform(need.files.inputs, std::inserter(others, others.end()), whole);
+  std::set<std::filesystem::path> inputs;
+  for (const std::string& input : need.files.inputs) inputs.insert(whole(input) / "");
+  const auto is_runs_own = [&](const std::string& file) {
+    for (std::filesystem::path path = whole(file); path.has_relative_path(); path = path.parent_path()) {
+      if (inputs.contains(path / "")) return false;
+    }
+    return whole(file) != whole(deed.log);
+  };
   const local::Checkpoint root = root_of_checkpoints(need);
   local::MarkRun request{.path = need.folder.path, .marks = root.path, .run = need.run};
-  std::ranges::copy_if(need.files.outputs, std::back_inserter(request.files),
-                       [&](const std::string& file) { return !others.contains(whole(file)); });
+  std::ranges::copy_if(need.files.outputs, std::back_inserter(request.files), is_runs_own);
   if (root.place == local::Checkpoint::Place::loose) {
     const Job& job = need.self.job();
     std::string name;
@@ -262,7 +267,12 @@ bool DeedChecks::mark_run(const Subject& need, Deed& deed) {
   if (deed.has_marked_run || need.goes_on) return true;
   if (local::MarkRun request = marks_of(need, deed); !request.files.empty()) {
     if (deed.has_checkpoint == true) request.step = local::MarkRun::Step::go_on_from_checkpoint;
-    if (!perform(need, [&] { return Io::stamp(request).within(need.folder); })) return false;
+    const auto marked = perform(need, [&] { return Io::stamp(request).within(need.folder); });
+    if (!marked) return false;
+    if (decode<local::MarkRun::Found>(marked->data).value_or(local::MarkRun::Found{}).has_kept_aside)
+      tell(need,
+           "a file that an unfinished run had left was renamed to .NAME.unfinished1 or the like, until its "
+           "need is done");
   }
   deed.outputs_before.reset();
   return deed.has_marked_run = true;

@@ -34,7 +34,8 @@ std::string fault_of(const Evidence::Output& output, bool has_worked) {
   if (Stamp::error_in(output.now) != 0 || output.now != output.before ||
       (output.is_carried_over && has_worked))
     return "";
-  return "a file of its -o was left as it was" + std::string(advice);
+  return "a file of its -o was left as it was" + std::string(advice) +
+         ", or remove the file if the command skips it";
 }
 
 std::string reason_to_fail(const Evidence& run) {
