@@ -37,4 +37,4 @@ That fails a simulation which keeps its finished steps in a folder of `-o` and h
 **It also makes late writes harmless.** A write that passes the fence names the old file by its handle, and the next run has made a new one. That covers a request that a stalled server carries out later, a delegation and stopped clocks, for files that are set aside: `late-write-that-passes-the-fence-misses-the-retrys-picture`.
 It would have hidden a broken fence from the cases on late writes, whose pictures are therefore made beforehand, empty. For other files we found no fix on the client: only the server could refuse a request that it already has.
 
-**Cost.** COST
+**Cost.** A run that another may follow makes one link and renames it, for each output, and lists a folder of `-o` once more. Its time has not been measured on a file server.

@@ -10,4 +10,4 @@ expect 0 ''
 trigger vp resume shot >/dev/null
 try resumed 30 vp wait shot
 expect 1 ''
-grep -qsx good out/1.exr || fail "the other job's picture is gone, and its folder has: $(find out -type f | xargs)"
+grep -qsx good out/1.exr || fail "the other job's picture is gone, and its folder has: $(find out -type f -printf "%p ")"
