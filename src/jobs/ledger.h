@@ -63,7 +63,7 @@ struct LedgerOptions {
   std::size_t user_bytes_kept = 16 << 20;
   std::size_t farm_bytes_kept = 256 << 20;  // Of each kind of finished jobs, and of the unfinished.
   std::size_t user_bytes_at_once = 128 << 20, user_bytes_a_second = 1 << 20;
-  std::size_t farm_bytes_at_once = 256 << 20, farm_bytes_a_second = 3 << 19;  // All users', together.
+  std::size_t farm_bytes_at_once = 1152 << 20, farm_bytes_a_second = 1 << 20;  // All users', together.
 };
 
 // Calls are seen through coordinators' deaths. Callbacks never run inside the call, nor after the Ledger is

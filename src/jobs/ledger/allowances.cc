@@ -73,7 +73,7 @@ void Allowances::review() {
   std::size_t written_in_all = 0;
   for (const auto& [user, bytes] : written_) written_in_all += bytes;
   const std::size_t at_once =
-      written_in_all > options.farm_bytes_at_once ? options.farm_bytes_at_once / 64 : SIZE_MAX;
+      written_in_all > options.farm_bytes_at_once ? options.farm_bytes_at_once / 256 : SIZE_MAX;
   for (const auto& [user, bytes] : written_) {
     if (bytes > std::min(at_once, options.user_bytes_at_once)) users[user] = Excess::written;
   }
