@@ -19,6 +19,9 @@ constexpr Duration slow_roll = 300ms;
 constexpr Duration longest_stop(Duration slowest_roll) {
   return std::clamp<Duration>(12 * (slowest_roll - slice), 0s, 2min);
 }
+// Beyond that, a slow roll is taken again at once. If it is then quick, a node had stalled, and only this
+// much of the slice is spent. A node that is far away is as slow again.
+constexpr Duration least_spent = 20ms;
 constexpr Duration ledger_patience = 10s;
 
 }  // namespace
@@ -33,6 +36,7 @@ struct Interrupts::Grace {
   Instant roll_began{};
   Duration slowest_roll{};  // The signal's own delivery counts as one.
   Duration stopped_for{};
+  std::optional<Duration> doubted_roll;  // How long it took, while another is taken to compare it with.
   bool is_to_be_recorded = false, is_recorded = false;
 };
 
@@ -110,9 +114,15 @@ void Interrupts::on_roll(Grace& grace, Result<> answer) {
   // The job's last lines and statuses may wait at a late node that has none of its processes.
   const bool is_any_late = std::ranges::any_of(
       roster_.view().members, [this](const Member& member) { return roster_.is_late(member.node); });
-  if ((took >= slow_roll || is_any_late) && grace.stopped_for < longest_stop(grace.slowest_roll)) {
+  const std::optional<Duration> doubted = std::exchange(grace.doubted_roll, std::nullopt);
+  if (doubted && 2 * took < *doubted) {
+    grace.left -= least_spent;
+  } else if ((took >= slow_roll || is_any_late) && grace.stopped_for < longest_stop(grace.slowest_roll)) {
     RARE("a silent node stops the grace");
     grace.stopped_for += slice + took;
+  } else if (took >= slow_roll && !doubted) {
+    grace.doubted_roll = took;
+    return grace.timer.set(0s);
   } else {
     grace.left -= slice;
   }
