@@ -19,8 +19,8 @@ using namespace etcd;
 
 constexpr std::size_t attempts_per_call = 4;
 constexpr Duration time_to_connect = 50ms;  // A machine that is up does that at once, however busy etcd is.
-constexpr int longest_wait =
-    10;  // For a leader that is only slow, in timeouts. It gives up itself after 7 s.
+// For a leader that is only slow, in timeouts. It gives up itself after 7 s.
+constexpr int longest_wait = 12;
 constexpr Duration longest_silence = 10s;  // Of a connection on which the kernel sees nothing wrong.
 constexpr Duration idle_limit = 3s;
 constexpr Duration search_pause = 1s;
@@ -111,7 +111,8 @@ class EtcdStore final : public KeyedStore {
     Endpoint endpoint;
     std::shared_ptr<Connection> connection;
     std::unique_ptr<Attempt> inquiry;  // Whether it leads.
-    std::string trouble;               // What was last logged.
+    std::unique_ptr<Attempt> ping;
+    std::string trouble;  // What was last logged.
   };
   struct Leader {
     std::size_t member;
@@ -183,6 +184,7 @@ class EtcdStore final : public KeyedStore {
       for (std::size_t member = 0; member < members_.size(); ++member) {
         if (asks_all || member == call->turns.back().member) ask_if_leader(member);
       }
+      ping_leader();
       wait(call, span / 2, [=, this] {
         if (!is_with_leader(call)) return go_on(call);
         if (net::now() - call->began < longest_wait * options_.timeout)
@@ -190,6 +192,19 @@ class EtcdStore final : public KeyedStore {
         note_trouble(leader_->member, "no answer");
         finish(call, fail(Error::unavailable));
       });
+    });
+  }
+
+  // A member's status waits for its disk, and its list of members does not.
+  void ping_leader() {
+    if (!leader_ || is_cut()) return;
+    const std::size_t member = leader_->member;
+    const std::shared_ptr<Connection> connection = connect(member);
+    std::unique_ptr<Attempt>& ping = members_[member].ping;
+    if (ping && ping->connection() == connection) return;
+    ping = std::make_unique<Attempt>(connection, member_list_request(), [this, member](const Outcome& list) {
+      members_[member].ping = nullptr;
+      if (list && leader_ && leader_->member == member) leader_->said_at = net::now();
     });
   }
 
@@ -261,6 +276,7 @@ class EtcdStore final : public KeyedStore {
     if (!calls_.empty()) return close_idle_later();
     for (std::size_t member = 0; member < members_.size(); ++member) {
       members_[member].inquiry = nullptr;
+      members_[member].ping = nullptr;
       if (member != preferred_ || !has_written_) members_[member].connection = nullptr;
     }
   }
