@@ -36,8 +36,12 @@ bool Brake::holds_back(const Signs& signs, Duration silence) const {
   const Duration unheard = now_ - signs.heard_at;
   const bool was_late = signs.late_at > signs.heard_at - timing_.verdict;
   if (signs.stands_still || (is_calm() && !was_late)) return false;
-  if (unheard >= in_doubt * quarter)
-    return !is_calm() && !is_within_budget(unheard_) && std::min(silence, unheard) < beyond_budget * quarter;
+  if (unheard >= in_doubt * quarter) {
+    // Others' lateness says nothing of a node that was prompt to the last, unless most who are heard share
+    // it.
+    const bool may_be_load = was_late ? !is_calm() : is_behind_ || late_ * 2 > members_ - unheard_;
+    return may_be_load && !is_within_budget(unheard_) && std::min(silence, unheard) < beyond_budget * quarter;
+  }
   // A node that is heard has not crashed. It has frozen, which sheds its load, and goes only if that is no
   // cure.
   if (!signs.is_deaf || suspects_ * 2 > members_) return true;

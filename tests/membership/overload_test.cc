@@ -137,6 +137,17 @@ TEST(Overload, ACrashOfHalfIsReportedAtOnceIfTheRestAreCalmAndOtherwiseAfterHalf
   });
 }
 
+TEST(Overload, SlowMachinesDoNotPutOffTheCrashOfOthersThatWerePrompt) {
+  for_each_seed(Seeds::fixed(3), [](std::uint64_t seed, bool trace) {
+    BusyFarm farm(seed, trace);
+    std::vector<NodeId> late = farm.last(60);
+    late.resize(20);
+    farm.delay(late, 700ms);
+    farm.run_for(6s);
+    EXPECT_TRUE(farm.reports_crash_of(farm.last(40), time_to_report));
+  });
+}
+
 TEST(Overload, ANodeWhoseLoopHasHungIsNotWaitedFor) {
   for_each_seed(Seeds::fixed(3), [](std::uint64_t seed, bool trace) {
     BusyFarm farm(seed, trace);

@@ -27,6 +27,6 @@ trigger on 8 python3 flood.py
 deaths=$(grep -rh --include='node-*.log' 'declared dead by' /run/farm | wc -l || true)
 within 30 all_up 32 || fail "30 s after the load, the farm is not whole"
 try job 30 on 4 vp run -c 'for n in $(seq 32); do migrate $n & done; wait; echo done'
-expect 0 done
+expect 0 'done'
 [ "$deaths" = 0 ] || fail "$deaths nodes were declared dead"
 ! said bystander worker || fail "the bystander lost $(grep worker bystander.out)"
