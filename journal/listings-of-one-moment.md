@@ -15,6 +15,13 @@ Separately, `vp frames` with no job had 3 of 6 running frames just after a coord
 Only what a need is judged by is compared: the job's state, its status and whether a successor is awaited. The counts change all the time in a busy shot, so a listing that compared those would never end.
 After 12 s of disagreement the status is 75.
 
+The cost is within the noise of a busy machine. Medians of `vp status` on 3 nodes, in two alternate runs of each build:
+
+| Frames | Before | After |
+|--:|---|---|
+| 5 | 7.6 and 6.5 ms | 8.6 and 6.0 ms |
+| 20,000 | 172 and 142 ms | 185 and 144 ms |
+
 ## The scribe
 
 `vp status` checks the history against the record's count of needs, which only grows. No such count exists for the frames that are running.
