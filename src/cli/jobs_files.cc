@@ -10,7 +10,7 @@ namespace vproc::cli {
 net::Outcome<OutputFile> output_of(const JobRecord& job) {
   if (const auto objection = objection_to_reading(job.output, job.output_host))
     return net::failure(*objection);
-  return OutputFile(job.output, job.uid, job.output_as_named);
+  return OutputFile(job.output, job.uid, job.output_as_named.or_blank());
 }
 
 net::Outcome<OutputFile> file_of(const annals::Frame& frame, const std::string& path,

@@ -112,7 +112,7 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
         attachments_.at(&session)->has_input_ended = note.has_ended;
         JobRecord& job = attachments_.at(&session)->job;
         if (!note.may_have_given || job.retries == 0 || job.background || job.first_input_from) return;
-        job.first_input_from = {job.client.sequence, job.client.session};
+        job.first_input_from = std::pair(job.client.sequence, job.client.session);
         ledger_.amend(job);
       },
       Sessions::notices_only);
@@ -190,7 +190,8 @@ Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
 // where their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
 void AttachedClients::admit(const Session& session, const JobRecord& job, const JobCall& call) {
   Client& taken = *(attachments_[&session] = std::unique_ptr<Client>(new Client{ledger_, job, call}));
-  call.send(client::Attached{job.id, job.grace, job.output, job.output_host, job.uid, job.output_as_named});
+  call.send(client::Attached{job.id, job.grace, job.output, job.output_host, job.uid,
+                             job.output_as_named.or_blank()});
   call.on_abandoned([this, &session] { vacate(session); });
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, &taken](Result<JobRecord> ended) {
     if (ended) {

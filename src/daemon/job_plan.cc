@@ -172,7 +172,7 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   if (ended.plan.empty()) return tl::unexpected<std::string>("its request is no longer kept");
   std::optional<JobPlan> plan = decode_stored_plan(ended.plan);
   if (!plan) return tl::unexpected<std::string>("its stored request is damaged");
-  if (std::optional<Submitted> kept = stored::read<Submitted>(expanded(ended.submitted))) {
+  if (std::optional<Submitted> kept = stored::read<Submitted>(expanded(ended.submitted.or_blank()))) {
     if (kept->script) plan->request.launch.script = std::move(kept->script);
     if (!kept->input.empty()) plan->request.launch.input = std::move(kept->input);
   }
@@ -184,7 +184,7 @@ tl::expected<JobPlan, std::string> plan_next_attempt(const JobRecord& ended) {
   plan->request.after = ended.after.or_blank();
   for (Prerequisite& prerequisite : plan->request.after)
     prerequisite.was_met |= ended.readiness == Readiness::begun;
-  if (!ended.script_copy.value_or("").empty()) plan->script_copy = *ended.script_copy;
+  if (!ended.script_copy.or_blank().empty()) plan->script_copy = *ended.script_copy;
   plan->begun_by = ended.is_being_resumed() ? std::optional(ended.resumer.value_or(ended.uid)) : std::nullopt;
   if (!ended.has_not_begun() || ended.is_being_resumed()) ++plan->request.attempt;
   plan->awaits_directory = ended.background && !ended.is_being_resumed();

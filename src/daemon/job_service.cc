@@ -567,7 +567,7 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   job.begun_by = plan.begun_by;
   if (request.follows && request.checks_result) job.result_check = ResultCheck::due;
   const bool copies_script = plan.lacks_script();
-  if (copies_script) job.script_copy.emplace();
+  if (copies_script) job.script_copy.ensure();
   if (plan.has_jury) plan.model_log_since_ns = 0;  // A client may run it again through another node.
   job.model_log = plan.model_log;
   if (plan.model_log_since_ns == 0 && request.has_attempts() && streams_.are_machines_apart() &&
@@ -585,7 +585,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
     if (!request.has_attempts())
       kept.request.launch.script.reset();  // Only `vp resume` can follow, and reads it anew.
     if (kept.home.empty()) kept.home = node_.roster().machine();
-    job.submitted = encode_submitted(kept);
+    if (std::string submitted = encode_submitted(kept); !submitted.empty())
+      job.submitted = std::move(submitted);
     job.plan = encode_stored_plan(std::move(kept));
     if (job.plan.size() <= JobRecord::max_plan) {
       job.attempt = request.attempt;
@@ -689,7 +690,8 @@ tl::expected<JobRecord, Failure> JobService::create(JobPlan plan, bool is_from_a
   job.id = (*leader)->job().id;
   on_started(job.id);
   (request.detached ? job.output : job.spare_output) = output_of(job.id, request);
-  job.output_as_named = as_named(job.output, request.launch);
+  if (std::string named = as_named(job.output, request.launch); !named.empty())
+    job.output_as_named = std::move(named);
   if (request.detached)
     job.output_host = owner_of_output(request.real_output.empty() ? job.output : request.real_output,
                                       request.launch, owner, host_);
@@ -751,7 +753,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   if (!is_tied && streams_.are_machines_apart()) plan->other_seats = seats_for(ended.id, roster.view());
   auto job = create(*plan, /*is_from_afar=*/false, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
-  job->account_seen_on = standing.account_seen_on;
+  if (!standing.account_seen_on.empty()) job->account_seen_on = standing.account_seen_on;
   std::set<std::string> due_redos =
       ended.is_being_resumed() ? frames::layers_of(ended.redos) : ended.unmet_redos();
   if (!due_redos.empty()) job->due_redos = std::move(due_redos);

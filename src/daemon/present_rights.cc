@@ -45,8 +45,7 @@ PresentRights::PresentRights(const Roster& roster, Timers& timers, Post& post, L
       note_timer_(timers, [this] { note_accounts(); }) {
   ledger.on_settings([this](std::optional<JobId> changed) {
     const JobRecord* job = changed && rules_ != nullptr ? ledger_.find_as_first(*changed) : nullptr;
-    if (job == nullptr || !job->is_resumable() || job->ended || job->uid == root_uid ||
-        !job->account_seen_on.empty())
+    if (job == nullptr || !job->is_resumable() || job->ended || job->uid == root_uid || job->account_seen_on)
       return;
     const JobScratch& rights = job->receipts.or_blank();
     unnoted_.emplace(job->id, Unnoted{job->uid, {rights.gid, rights.groups}});
@@ -77,7 +76,7 @@ void PresentRights::note_accounts() {
 
 NodeId PresentRights::judge_of(const JobRecord& ended) const {
   const auto& members = roster_.view().members;
-  const auto there = std::ranges::find(members, ended.account_seen_on, &Member::machine);
+  const auto there = std::ranges::find(members, ended.account_seen_on.or_blank(), &Member::machine);
   return there == members.end() || there->machine == roster_.machine() ? roster_.here() : there->node;
 }
 
@@ -106,13 +105,13 @@ PresentRights::Standing PresentRights::bring_up_to_date(Caller& user, const JobR
     const NodeId judge = judge_of(ended);
     const AccountLookups::Finding& finding = *lookups_.find(ended.uid, judge);
     is_early = may_be_late(finding, ended, patience_with_groups);
-    if (judge != roster_.here() || !finding.account) seen_on = ended.account_seen_on;
+    if (judge != roster_.here() || !finding.account) seen_on = ended.account_seen_on.or_blank();
     if (const std::optional<os::Memberships>& known = finding.account) {
       const bool lacks_listed_group = !std::ranges::includes(ended.unlisted_groups.or_blank(),
                                                              groups_beyond(*known, {user.gid, user.groups}));
       if (lacks_listed_group && is_early) return {.is_in_doubt = true};
       keep_only(*known, user);
-    } else if (ended.account_seen_on == roster_.find(judge)->machine) {
+    } else if (ended.account_seen_on.or_blank() == roster_.find(judge)->machine) {
       return {.ban = no_account, .is_in_doubt = may_be_late(finding, ended, patience_with_accounts)};
     }
   } else if (ended.is_being_resumed() && ended.resumers_groups) {

@@ -85,11 +85,12 @@ void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
               std::function<void(std::string)> done) {
   if (job.awaits_successor() && job.is_stopped())
     return done("SIGCONT, to be run again, as it was stopped when its node failed");
-  if (job.state() == JobState::to_run_again) return done(job.barred_by.value);
+  if (job.state() == JobState::to_run_again) return done(job.barred_by.or_blank().value);
   if (job.state() == JobState::awaits_client) return done("its client, to go on with it or to be given up");
   if (job.ended) return done("");
   if (job.has_not_begun() && !job.is_stopped())
-    return done(job.barred_by.value.empty() ? describe_prerequisites(job) : job.barred_by.value);
+    return done(job.barred_by.or_blank().value.empty() ? describe_prerequisites(job)
+                                                       : job.barred_by.or_blank().value);
   if (job.status) {
     const auto or_earlier_attempt = [overlaps = !job.overlapped.empty(), done](const std::string& reason) {
       done(reason.empty() && overlaps ? "frames that an earlier attempt has begun" : reason);

@@ -15,6 +15,11 @@ constexpr std::string_view result_unchecked =
     "the job is not given 0, since its client has gone without saying whether its stdout holds repeated "
     "output";
 
+template <class T>
+void keep_greater(Box<T>& own, const Box<T>& other) {
+  if (other && (!own || *own < *other)) own = other;
+}
+
 }  // namespace
 
 JobState JobRecord::state() const {
@@ -102,7 +107,7 @@ void JobRecord::give_up_client() {
 
 void JobRecord::drop_secrets() {
   plan.clear();
-  submitted.clear();
+  submitted.reset();
   receipts.reset();
   programs.reset();
 }
@@ -130,8 +135,8 @@ void JobRecord::merge(const JobRecord& other) {
   }
   for (const std::string& layer : other.met_redos.or_blank()) met_redos.ensure().insert(layer);
   ordinal = std::max(ordinal, other.ordinal);
-  script_copy = std::max(script_copy, other.script_copy);
-  barred_by = std::max(barred_by, other.barred_by);
+  keep_greater(script_copy, other.script_copy);
+  keep_greater(barred_by, other.barred_by);
   result_check = std::max(result_check, other.result_check);
   is_client_given_up |= other.is_client_given_up;
   // Two may ask for a successor at once. The copy that has one says whose request it was made from.
@@ -151,7 +156,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (other.is_opened()) retries = std::min(retries, other.retries);
   if (other.successor) successor = std::min(*other.successor, successor.value_or(*other.successor));
   if (plan.empty()) plan = other.plan;
-  if (submitted.empty()) submitted = other.submitted;
+  if (!submitted) submitted = other.submitted;
   if (other.progress) progress.ensure().merge(*other.progress);
   if (!receipts) receipts = other.receipts;
   for (const auto& [path, program] : other.programs.or_blank()) {
@@ -165,8 +170,8 @@ void JobRecord::merge(const JobRecord& other) {
   has_lasting_output |= other.has_lasting_output;
   stops = std::max(stops, other.stops);
   resumes = std::max(resumes, other.resumes);
-  if (other.first_input_from)
-    first_input_from = std::min(*other.first_input_from, first_input_from.value_or(*other.first_input_from));
+  if (other.first_input_from && (!first_input_from || *other.first_input_from < *first_input_from))
+    first_input_from = other.first_input_from;
   standby_heard_for = std::max(standby_heard_for, other.standby_heard_for);
   client = std::max(client, other.client);
   if (other.kill_after) kill_after = std::min(*other.kill_after, kill_after.value_or(*other.kill_after));
@@ -190,13 +195,13 @@ void JobRecord::merge(const JobRecord& other) {
   if (allows_loss) notices.remove(orphans_in_doubt);
   if (!scratch) scratch = other.scratch;
   was_told_to_end |= other.was_told_to_end;
-  account_seen_on = std::max(account_seen_on, other.account_seen_on);
+  keep_greater(account_seen_on, other.account_seen_on);
   for (const std::uint32_t group : other.unlisted_groups.or_blank()) unlisted_groups.ensure().insert(group);
   // Two nodes may each see the end. All copies must come to agree on one time.
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
   // A job in the background may yet be resumed.
   if (ended && (successor || (is_opened() && !background && !is_lost_with_retries()))) plan.clear();
-  if (plan.empty() || (ended && status == Status::exited(0) && !is_lost())) submitted.clear();
+  if (plan.empty() || (ended && status == Status::exited(0) && !is_lost())) submitted.reset();
 }
 
 }  // namespace vproc

@@ -93,6 +93,7 @@ inline constexpr std::string_view probably_killed_by_node_failure =
     "some of the job's processes were probably killed by node failure";
 
 // Each part is only ever filled in or superseded, so copies can be merged in any order.
+// A coordinator holds many thousands, so what most of them lack is in a Box.
 struct JobRecord {
   JobId id;
   Uid uid{};
@@ -103,7 +104,7 @@ struct JobRecord {
   ClientAttachment client;
   std::optional<Status> status;        // The first process's. Others may outlive it.
   bool was_told_to_end = false;        // It comes with the status: see LeaderExit.
-  std::string account_seen_on;         // A machine that has had its user's, if it can be resumed.
+  Box<std::string> account_seen_on;    // A machine that has had its user's, if it can be resumed.
   std::optional<WallTime> ended;       // Once no process is left. Implies `status`.
   std::optional<WallTime> kill_after;  // The length of a grace that has begun, and so must end in SIGKILL.
   Notices notices;
@@ -135,7 +136,7 @@ struct JobRecord {
   Box<JobScratch> receipts;
   std::uint32_t resumes = 0;  // How often `vp resume` has asked for a successor, or that has been called off.
   // The `sequence` and `session` of the first client that may have given it input, if it has retries.
-  std::optional<std::pair<std::uint32_t, std::uint64_t>> first_input_from;
+  Box<std::pair<std::uint32_t, std::uint64_t>> first_input_from;
   std::string account;  // As in Job.
   room::JobSettings settings;
   Box<ModelsPrograms> programs;      // Of this attempt and the earlier ones.
@@ -157,14 +158,14 @@ struct JobRecord {
   Readiness readiness = Readiness::queued;
   // The plan's short script and input. It may be lost before it has copied them to its receipts, so they stay
   // until it has succeeded or has a successor.
-  std::string submitted;
+  Box<std::string> submitted;
   ModelLogState model_log = ModelLogState::none;  // As this attempt and the earlier ones have left it.
   // Its place among all attempts, by when the store first had each. 0 for those of earlier releases.
   std::uint64_t ordinal = 0;
   std::optional<Uid> begun_by;  // Who has submitted or resumed it. Empty for an automatic attempt.
   // The name in `receipts` of the copy that this attempt has taken of its script. It is empty until it has.
-  std::optional<std::string> script_copy;
-  room::Revised<std::string> barred_by;  // What it waits for at the gate, or its next attempt does.
+  Box<std::string> script_copy;
+  Box<room::Revised<std::string>> barred_by;  // What it waits for at the gate, or its next attempt does.
   ResultCheck result_check = ResultCheck::none;
   bool is_client_given_up = false;  // Since it ended. So its status may have been told as final.
   // The layers that the latest `--redo` has named and no earlier attempt came to, and those that this one
@@ -177,7 +178,7 @@ struct JobRecord {
   bool counts_losses = false;       // It has --retry or --need, or has run a need.
   bool has_lost_work = false;       // By vproc/process/lost_work.h, whether or not that counts.
   // `output` by the links through which its user came to its directory. Empty if that is the same.
-  std::string output_as_named;
+  Box<std::string> output_as_named;
 
   static constexpr std::size_t most_calls_kept = 64;  // Half of them are only for ends.
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 1 << 20;
@@ -199,6 +200,7 @@ struct JobRecord {
   // By the cluster, and not by a client.
   bool is_owed_rerun() const { return background && (is_lost_with_retries() || is_being_resumed()); }
   bool awaits_successor() const { return is_owed_rerun() || is_lost_with_retries(); }  // From either.
+  bool lacks_script_copy() const { return script_copy && script_copy->empty(); }
   bool is_stopped() const { return stops % 2 == 1; }
   bool is_due_to_rerun() const { return is_owed_rerun() && !is_stopped(); }
   // False while only news of the job has arrived, ahead of the record of its start.

@@ -47,7 +47,7 @@ void Prerequisites::step(JobId job) {
 void Prerequisites::on_own_record(JobId job, const Result<JobRecord>& record) {
   Watch& watch = watches_.at(job);
   if (!record) return watch.pause->set(between_looks);
-  if (record->script_copy == "" && !watch.script_copy.empty())
+  if (record->lacks_script_copy() && !watch.script_copy.empty())
     return ledger_.amend({.id = job, .script_copy = watch.script_copy}, [this, job] { step(job); });
   if (!record->has_not_begun()) return tell(job, record->readiness != Readiness::refused);
   watch.own = *record;
@@ -110,7 +110,7 @@ void Prerequisites::go_to_gate(JobId job) {
 }
 
 void Prerequisites::note_bar(Watch& watch, const std::string& reason) {
-  room::Revised<std::string>& noted = watch.own->barred_by;
+  room::Revised<std::string>& noted = watch.own->barred_by.ensure();
   if (noted.value == reason) return;
   noted = {noted.revision + 1, reason};
   ledger_.amend({.id = watch.own->id, .barred_by = noted});

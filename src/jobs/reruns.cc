@@ -109,7 +109,7 @@ void Reruns::await_successor(JobId job, std::uint32_t resumes, const std::vector
 // Once its user has the answer, the file may be edited. An attempt that is lost leaves the copy to the next.
 void Reruns::await_script(JobId attempt, std::function<void()> done) {
   ledger_.await_script_copy(attempt, [this, done = std::move(done)](const Result<JobRecord>& record) {
-    if (record && record->script_copy == "" && record->successor)
+    if (record && record->lacks_script_copy() && record->successor)
       return await_script(*record->successor, done);
     done();
   });
@@ -119,8 +119,9 @@ void Reruns::await_script(JobId attempt, std::function<void()> done) {
 void Reruns::note_bar(const JobRecord& ended, const std::string& reason) {
   std::optional<Instant>& first = owed_.at(ended.id).first_barred;
   first = first.value_or(timers_.now());
-  if (timers_.now() - *first >= pause && !reason.empty() && reason != ended.barred_by.value)
-    ledger_.amend({.id = ended.id, .barred_by = {ended.barred_by.revision + 1, reason}});
+  const room::Revised<std::string>& noted = ended.barred_by.or_blank();
+  if (timers_.now() - *first >= pause && !reason.empty() && reason != noted.value)
+    ledger_.amend({.id = ended.id, .barred_by = room::Revised<std::string>{noted.revision + 1, reason}});
 }
 
 // A script that lives has been told that its need was killed, and may start the command again.

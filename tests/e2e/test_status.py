@@ -319,7 +319,9 @@ class Keeping(ShotTest):
         later = self.submit("exit 1")
         self.assertRan(self.cluster.vp("wait", later), 1)
         eventually(lambda: "no such job" in self.cluster.vp("wait", later).stderr, "a later record to expire")
-        self.assertRan(self.cluster.vp("wait", failed), 1)  # It is kept while a job waits for it.
+        kept = self.cluster.vp("wait", failed)  # It is kept while a job waits for it.
+        self.assertRan(kept, 1)
+        self.assertNotIn("no such job", kept.stderr)
         self.assertTrue(receipts.exists())
         self.cluster.must("kill", "--job", waiter)
         eventually(lambda: "no such job" in self.cluster.vp("wait", failed).stderr, "the record to expire")

@@ -748,12 +748,13 @@ TEST(Expiry, TheUserWithMostLosesRecordsOnceTheFarmHasTooMany) {
 
 TEST(JobRecord, KeepsItsScriptAndInputOnlyUntilItHasSucceeded) {
   for (const int code : {0, 1}) {
-    const JobRecord begun{.background = true, .client = {.sequence = 1}, .plan = "plan", .submitted = "text"};
+    const JobRecord begun{
+        .background = true, .client = {.sequence = 1}, .plan = "plan", .submitted = std::string("text")};
     JobRecord job = begun;
     job.merge({.status = Status::exited(code), .ended = 1s});
     job.merge(begun);
     EXPECT_EQ(job.plan, "plan");
-    EXPECT_EQ(job.submitted, code == 0 ? "" : "text");
+    EXPECT_EQ(job.submitted.or_blank(), code == 0 ? "" : "text");
   }
 }
 

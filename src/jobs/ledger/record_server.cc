@@ -5,7 +5,7 @@ namespace {
 
 bool settles(const JobRecord& record, const Question& question) {
   if (question.kind == Question::Kind::rerun) return record.is_settled();
-  if (question.kind == Question::Kind::script_copy) return record.is_settled() || record.script_copy != "";
+  if (question.kind == Question::Kind::script_copy) return record.is_settled() || !record.lacks_script_copy();
   const bool has_moved = question.kind == Question::Kind::client && record.client.supersedes(question.after);
   const bool has_news = question.prompt_notices && record.notices.count_prompt() > *question.prompt_notices;
   const bool has_status = question.kind == Question::Kind::status && record.status;

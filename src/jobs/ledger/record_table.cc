@@ -20,7 +20,7 @@ std::size_t weight_of(const JobRecord& record) {
   for (const auto& [path, program] : record.programs.or_blank())
     programs += sizeof program + path.size() + program.end.size();
   return fixed_part + programs + record.command.size() + record.output.size() + record.plan.size() +
-         record.output_as_named.size() + record.submitted.size() +
+         record.output_as_named.or_blank().size() + record.submitted.or_blank().size() +
          record.notices.all().size() * Notices::max_text +
          (progress.departed.size() + progress.corrections.size()) * per_departed_node;
 }

@@ -156,7 +156,10 @@ std::string encode_stored_record(const JobRecord& record) { return stored::write
 
 std::optional<JobRecord> decode_stored_record(std::string_view bytes) {
   std::optional<JobRecord> record = stored::read<JobRecord>(stored::upgrade_job_record(bytes));
-  if (record && record->ended && !record->status) return std::nullopt;
+  if (!record || (record->ended && !record->status)) return std::nullopt;
+  for (Box<std::string>* text : {&record->account_seen_on, &record->submitted}) {
+    if (text->or_blank().empty()) text->reset();  // Earlier releases stored these even so.
+  }
   return record;
 }
 
