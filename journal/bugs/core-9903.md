@@ -6,10 +6,10 @@ A `vsh` script's EXIT trap waited for 60 frames, which each sent USR1. Every `ki
 
 **Cause.** So that a signal which keeps coming cannot hold up its end for ever, an exiting shell runs only the traps that are waiting, and 16 more. After that it deferred all signals for good, however long its EXIT trap lasted.
 
-**Fix.** `allow_more_traps` (`shell/run/traps.cc`). Each command of the EXIT trap earns one more trap. A foreground child, or a `wait` that is not interrupted, has the queue counted anew.
+**Fix.** `allow_more_traps` (`shell/run/traps.cc`). Each command of the EXIT trap earns one more trap. A foreground child earns 16 ([fixes-10201](fixes-10201.md)), and a `wait` that is not interrupted has the queue counted anew.
 To count anew after every command would have made each `echo` of the EXIT trap wait for a longer queue than the last.
 
-**Cost.** If a signal comes faster than its trap runs, and never stops, each child of the EXIT trap is followed by all the traps that are waiting then. The script ends, but later than it did.
+**Cost.** If a signal comes faster than its trap runs, and never stops, each `wait` of the EXIT trap is followed by all the traps that are waiting then. The script ends, but later than it did.
 
 **What remains.** Signals beyond that count are dropped when the shell ends.
 

@@ -366,7 +366,9 @@ Duration SignalGate::count_wait(const procfs::ThreadStatus& status) {
   used_before_turn_ += std::max<Duration>(used - processor_used_ - most_used_between_looks, {});
   if (std::exchange(processor_used_, used) == used) {
     const Thread* handler = state_.depth != 0 ? process_.find_thread(state_.thread) : nullptr;
-    if (status.state == 'R' || (handler != nullptr && is_excused(process_, *handler, status, now - since_)))
+    // A thread that has its old mask again may have left the handler by a jump.
+    const bool is_in_handler = handler != nullptr && (status.blocked & ~state_.outer_mask) != 0;
+    if (status.state == 'R' || (is_in_handler && is_excused(process_, *handler, status, now - since_)))
       return waited_;
   }
   return waited_ += step;

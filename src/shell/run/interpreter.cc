@@ -199,7 +199,9 @@ Flow step(Process& process) {
   if (state.ahead || is_unconfirmed(state.status)) confirm_if_needed(process);
   if (!process.scratch().effects.empty()) return apply_effect(process);
   if (state.foreground != nullptr) {
-    allow_more_traps(process.state, std::nullopt);
+    // A new count for each command would let the queue of a fast sender grow by a factor each time.
+    constexpr std::uint32_t traps_after_command = 16;
+    allow_more_traps(process.state, traps_after_command);
     return await_foreground(process);
   }
   if (state.at.code != nullptr) return run_instruction(process);
