@@ -93,4 +93,5 @@ if is_from_0_4; then
 	[ "$status: $(runs kept/k): $(cat kept/k.exr)" = '0: 1: first 1' ] || fail "the kept frame has run as '$(runs kept/k)', and $seen"
 fi
 
+((SECONDS <= 240)) || fail "the upgrade has taken $SECONDS s"
 . manual/recipes.sh

@@ -21,7 +21,7 @@ as_printed() {
 			ETCDCTL_CERT="$own/etcd.crt" ETCDCTL_KEY="$own/etcd.key" bash -ec "${text//NODES/1 2 3}"
 	done
 	for n in $1; do
-		finish "step$n" 90
+		finish "step$n" 60
 		[ "$status" = 0 ] || fail "'$2': $seen"
 	done
 }
