@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, what we tried, what we chose, and what went wrong.
 
-Four hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3.0, and 9c80b441 its fixes. Other hashes name working builds, and those after 9c80b441 were not kept.
+Five hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3.0, 9c80b441 its fixes, and cf83a5f4 is 0.4.0. Other hashes name working builds, and most of those between 9c80b441 and cf83a5f4 were not kept.
 *The brief* and *the contract* are the requirements to which vproc was written, and [the promises](../docs/promises.md) state them. *A review* is a study of one area, with its own measurements, made before that area was changed.
 
 [`paths/`](paths) has the code of designs that were tried and not kept, as patches. Each is linked from the entry that weighs it, and may no longer apply.
@@ -73,6 +73,11 @@ Four hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3
 - [The programs that the code still knows by name](programs-by-name.md)
 - [A grace that stops for a silent node](grace.md)
 - [The client: a short path, and a node that may vanish](client.md)
+- [A late node is sent less, and is not taken for dead](brakes.md)
+- [A restore begins a new cluster](restores-begin-a-cluster.md)
+- [One verdict for a frame](whole-pictures.md)
+- [Listings of one moment](listings-of-one-moment.md)
+- [The add-on renders the same, or refuses](add-on-renders-the-same-or-refuses.md)
 
 ## The shell
 
@@ -120,6 +125,8 @@ Four hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3
 - [Small wrong answers to real programs, and saying what cannot work](native-answers.md)
 - [Files and sockets of another node](distant-files.md)
 - [Starting and stopping 10,000 real programs](native-launch-and-stop.md)
+- [Kept frames: how the keeper sees each look at a path](watching-kept-frames.md)
+- [A handler is charged only with its own time](handlers-own-time.md)
 
 ## Speed
 
@@ -196,6 +203,7 @@ Four hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3
 ## Bugs
 
 - [Checks of the mends to 0.3.0](mends-checked.md)
+- [Independent tests of 0.4.0 and its fixes](tests-of-the-fixes-to-040.md), and [a second reading of the changed tests](readings/tests-changed-for-the-fixes-to-040.md)
 - [Bugs that are the same on Linux, or have no fix](same-on-linux.md)
 - [Cases that held each other up](chance-failures.md)
 - [One file for each bug](bugs): how it showed, its cause, its fix and its test
