@@ -76,6 +76,7 @@ Five hashes name releases: f0d7619 is 0.2.0, 2262ee74 its fixes, 949b455b is 0.3
 - [A late node is sent less, and is not taken for dead](brakes.md)
 - [A restore begins a new cluster](restores-begin-a-cluster.md)
 - [One verdict for a frame](whole-pictures.md)
+- [A job through its attempts: one state, one gate, and orders as they were typed](one-job.md)
 - [Listings of one moment](listings-of-one-moment.md)
 - [The add-on renders the same, or refuses](add-on-renders-the-same-or-refuses.md)
 
