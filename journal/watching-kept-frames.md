@@ -43,6 +43,18 @@ We had guessed that the listener would be much the quicker. It was not, but we d
 
 ## The cost
 
+`bench/kept-frame`, on three cores of a busy host, which an emulated guest shared. Processor time includes the keeper's. The old watch was not run beside it, so its ratios are [the earlier ones](kept-frames.md#as-built).
+
+| Scene | Linux, s | Kept, s | Processor time on Linux | Kept | Time over Linux's, by fanotify | Now |
+|---|---|---|---|---|--:|--:|
+| A render | 20.2, 16.7, 16.1 | 16.0, 16.6, 15.1 | 14.1, 13.1, 13.5 | 13.5, 14.1, 13.1 | 0.97 | 0.96 |
+| 40,000 openings of a local file | 2.5, 1.7, 2.2 | 3.4, 3.3, 3.7 | 1.0, 1.0, 1.4 | 2.6, 2.7, 3.0 | 1.01 | 1.60 |
+| 5,000 on the imitation of NFS, uncached | 1.5, 1.5, 1.5 | 11.6, 14.9, 15.5 | 0.5, 0.5, 0.5 | 2.1, 2.4, 2.4 | 1.32 | 9.9 |
+
+The last is bad, and mostly waiting. We did not measure for what. By reading, no name there is cached, so each walk takes a new thread, and repeats every lookup on the server. A mount that caches was not timed.
+
+Both nights of Blender passed. On Debian 12's kernel and real NFS, `kept-frames` and `kept-frame-unpacks-an-archive-with-links` passed, before the watch had marks or told of signals. The night was not run there.
+
 A kept frame on a farm can no longer trace its children, so debuggers and LeakSanitizer fail there. A child that is made with `CLONE_UNTRACED` gets ENOSYS from the trapped calls.
 At first each path of the machine's own cost a question to the daemon, which made [a search twenty times slower](bugs/fixes-10005.md). The watch now uses the agents' marks.
 

@@ -8,6 +8,6 @@ Found by an independent test of the fixes. **Mended.**
 
 **Cause.** The watch asked the daemon about each path, which had both machines look at it.
 
-**Fix.** It fetches the model's marks, as agents do, by the same code (`files/fetched_marks.h`).
+**Fix.** It fetches the model's marks, as agents do, by the same code (`files/fetched_marks.h`). Its case asserts a speed, so it is a row of `make bench`.
 
 **Test.** `kept-frame-searches-its-machines-folders-about-as-fast-as-others`.

@@ -6,4 +6,6 @@
 
 **Fix.** Only its `/proc` is a slave now, as for an agent.
 
+**Not shown to its end.** In one run on real NFS, the machine listed the mount, discarded after the cut, and joined again. But the case failed. Once the mount is seen, the farm takes no work until it is declared, so the retry waited, and no picture could be judged. The discard also took 150 s, which is longer than the case waits, and we do not know why. The case should declare the mount once the frame has crossed into it.
+
 **Tests.** `late-writes-of-a-kept-frame-below-an-export` in `tests/debian`.
