@@ -53,12 +53,19 @@ def check_output(path: str, what: str) -> None:
     check_shared(path, what, "choose a shared folder, such as //out/")
 
 
+def is_only_for_the_artist(used: bpy.types.ID, user: bpy.types.ID) -> bool:
+    """Brushes, and the reference pictures of cameras and empties, are in no render."""
+    shows_references = isinstance(user, bpy.types.Camera) or (isinstance(user, bpy.types.Object) and user.type == "EMPTY")
+    return isinstance(used, bpy.types.Brush) or (shows_references and isinstance(used, (bpy.types.Image, bpy.types.MovieClip)))
+
+
 def data_used_by(scene: bpy.types.Scene) -> set[bpy.types.ID]:
     """With the node trees that are parts of materials, worlds and scenes."""
     uses = defaultdict(list)
     for used, users in bpy.data.user_map().items():
         for user in users:
-            uses[user].append(used)
+            if not is_only_for_the_artist(used, user):
+                uses[user].append(used)
     found, unvisited = set(), [scene]
     while unvisited:
         data = unvisited.pop()
@@ -242,8 +249,11 @@ class Submit(bpy.types.Operator):  # type: ignore[misc]
         files, drivers = files_read(used), drivers_of(used)
         inputs = [word for file in files[:MOST_INPUTS] for word in ("-i", literal(file))]
         is_composited = scene.use_nodes and scene.render.use_compositing
-        outputs = [scene.render.frame_path(frame=1), *(file_outputs(scene.node_tree) if is_composited else [])]
-        folders = [os.path.normpath(os.path.dirname(path)) for path in outputs]
+        outputs = file_outputs(scene.node_tree) if is_composited else []
+        # What is beside the scene or its pictures is as shared as those are. Blender makes it if it is missing.
+        shared = original.parent, Path(scene.render.frame_path(frame=1)).parent.parent
+        folders = [folder for folder in (os.path.normpath(os.path.dirname(path)) for path in outputs)
+                   if not any(Path(folder).is_relative_to(os.path.normpath(place)) for place in shared)]
         scripts = "--enable-autoexec" if runs_scripts(drivers.values()) else "--disable-autoexec"
         for folder in folders:  # So that a machine which does not share one can tell.
             os.makedirs(folder, exist_ok=True)

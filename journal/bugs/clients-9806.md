@@ -8,6 +8,6 @@ Found by an independent test of the clients. **Mended.**
 
 **Fix.** The record is read again afterwards, and the listing must have the first process unless the record has its status. Otherwise `vp` looks again, and after 12 s gives 75. See [the decision](../listings-of-one-moment.md).
 
-**Cost.** One more round trip for a job that has not ended.
+**Cost.** One more round trip for a job that has not ended. While etcd is stopped, a job whose script has just ended before its frames gives 75, where it was answered before.
 
 **Test.** `status-counts-no-queued-frame-as-failed-while-its-script-is-being-lost`, `followed-log-of-a-frame-outlasts-its-script`.

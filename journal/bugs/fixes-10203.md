@@ -7,6 +7,6 @@ Before the add-on checked its files on the farm, Blender made the folder, and th
 
 **Cause.** The add-on makes the output folders once, at submission, and `check_on_farm` requires them in every frame. `need -o` makes the pictures' own folder again, but nothing makes a node's.
 
-**Suggested fix.** Require instead the nearest folder above that existed before the submission, or accept any folder below the scene's own, which is known to be shared.
+**Fix.** No folder is required that is below the scene's or beside the pictures'. Any other still is, since it may be the workstation's own, and the passes would then be left on the workers with status 0.
 
-**Open.** `add-ons-shot-is-resumed-after-its-folders-of-pictures-were-removed`
+**Test.** `add-ons-shot-is-resumed-after-its-folders-of-pictures-were-removed`

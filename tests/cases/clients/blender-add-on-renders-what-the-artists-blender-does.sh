@@ -1,5 +1,5 @@
 # A scene has a linked library, a relative and a packed texture, baked particles and rigid bodies, and a File Output node. The farm's
-# pictures are those that the artist's Blender renders. An image in /tmp that the scene does not use is no obstacle.
+# pictures are those that the artist's Blender renders. Reference pictures in /tmp are no obstacle.
 # Once a texture has changed, `vp resume` renders again. In the control it stays as it is.
 cat >artist.py <<'END'
 import bpy, sys
@@ -36,6 +36,9 @@ packed = image("/tmp/packed.png", [1, 0, 0, 1])
 packed.pack()
 show(cube.active_material.node_tree, "ShaderNodeTexImage", packed, "Principled BSDF")
 image("/tmp/reference.png", [1, 1, 1, 1]).use_fake_user = True
+scene.camera.data.background_images.new().image = image("/tmp/plate.png", [1, 1, 1, 1])
+bpy.ops.object.empty_add(type="IMAGE")
+bpy.context.object.data = image("/tmp/sketch.png", [1, 1, 1, 1])
 image("/mnt/blue.png", [0, 0, 1, 1])
 bpy.context.view_layer.objects.active = cube
 bpy.ops.rigidbody.object_add()
