@@ -1,13 +1,16 @@
 # A second reading of the changed tests
 
-Every change to an existing test was read by somebody who had written none of them. Four changes lose something, and are listed first.
+Every change to an existing test was read by somebody who had written none of them. Three were looser at first, and have been mended. One limit remains longer, for a good reason.
 
-## Looser
+## Looser at first
 
-- `tests/upgrade/run` and `farm.sh`: the whole run's limit went from 240 s to 600 s, and each step's from 60 s to 90 s. Both only detect a hang, and the run now does much more. To be as strict, the upgrade's own steps would keep 60 s, and end within 240 s. Its assertions are stricter.
-- `test_status.Keeping.test_a_record_and_its_receipts_last_for_keep_jobs`: it rightly follows the new rule that a record is kept while a job waits for it. But its check of that accepts status 1, which "no such job" gives too. And no test now reaches the refusal of a job whose prerequisite's record has expired.
-- `timed-out-frame-does-not-spoil-its-retrys-picture`: without `-o` it tests the wait for late writes more sharply, but no case now has a timeout, a stalled mount and `-o` together. Its earlier text still passes.
-- `ReceiptsGoWithTheLastRecordAndNotBefore`: the receipts may now take the retention and 20 s to go, where they had 60 s. The earlier limit demanded a bug, since the record was still listed then. The test is stricter in what matters: the receipts never go before the record, and go within a second of it. This is a fair replacement.
+- `tests/upgrade`: the whole run's limit went from 240 s to 600 s for its new recipes, and each step's from 60 s to 90 s. Mended: the upgrade itself has 240 s again, and each step 60 s. Its assertions are stricter.
+- `test_status.Keeping.test_a_record_and_its_receipts_last_for_keep_jobs`: it rightly follows the new rule that a record is kept while a job waits for it. But its check accepted "no such job" too, and no test reached the refusal of a job whose prerequisite's record has expired. Mended: it rejects that answer, and `prerequisites_test` reaches the refusal.
+- `timed-out-frame-does-not-spoil-its-retrys-picture`: it had lost its `-o`, so no case had a timeout, a stalled mount and `-o` together. Mended: it has `-o` again, with an empty picture that is never set aside.
+
+## A longer limit
+
+- `ReceiptsGoWithTheLastRecordAndNotBefore`: the receipts may take 120 s to go, where they had 60 s. The earlier limit demanded a bug, since the record was still listed then. The test is stricter in what matters: the receipts never go before the record, and go within a second of it. This is a fair replacement.
 
 ## As strict
 
@@ -24,8 +27,9 @@ Every change to an existing test was read by somebody who had written none of th
 - `upgrade-can-be-done-in-the-order-of-the-manual` was deleted. The upgrade test now takes every step from the manual in its order, and fails unless the drain has closed every node.
 - `tests/e2e/rig.py`: the wait for a mount to stall is bounded, and accepts a thread that the kernel holds, which stops before it runs again.
 - `bad_answers_test`, `large_farm_test`, `lossy_links_test`, `folder_proof_test` and `tests/client/services.h`: they follow changed signatures, with defaults that keep the earlier behaviour.
+- `layouts.txt` is recorded anew, with both versions raised. `JobRecord.KeepsItsScriptAndInputOnlyUntilItHasSucceeded` follows a changed type.
 - `bench/night.py`: waste goes unjudged only in the new mode without checkpoints. The default mishaps and limits are the same.
-- `open.txt` loses streams-8900, whose case remains and must now pass. `open_bugs.py` reads the same list from the README. `rates.txt` gains only a new case.
+- `open.txt` gains only cases that are new. Those that have left it remain, and must now pass. `open_bugs.py` reads the same list from the README. `rates.txt` gains only a new case.
 - `run`, `tiers.py`, `lib/sandbox`, `tests/debian/inside/on` and the programs of `tests/faults`: new groups, and the environment of a login.
 
 ## Stricter
