@@ -34,3 +34,5 @@ The cost is within the noise of a busy machine. Medians of `vp status` on 3 node
 | **Ask all nodes on getting a seat, and answer once all have** | Chosen. It costs two empty messages for each node and seat |
 
 No model has these two messages. They rest on two promises of `Post`: messages keep their order, and one is handled in its sender's view or a later one.
+
+[A case that checks listings against the frames for a minute of faults](paths/listings-under-faults.patch) passed twice, and fails at cf83a5f4. It is no test yet, since it has not been run 20 times under load.

@@ -23,3 +23,7 @@ Each was seen once, or only read.
 - **Listings.** `vp jobs` counts skipped frames as done, and `vp usage` as attempts, again at each resume. Python's `job(id)` and `vp events --job` may stay with a lost attempt.
 - **Operating.** The upgrade of a whole farm overwrites a drain's reason, and then opens that machine. After `scratch` has changed its path, `vp resume` finds no receipts. A `vp tag` vanishes once the machine's file has agreed with it. A rush evicts on a machine that lacks its program. Moving `scratch` once gave a false notice that every coordinator had failed.
 - **Verdicts.** Two nodes that cannot hear the coordinators may wait 30 to 120 s for theirs.
+
+## Failures that were seen once
+
+- `many-jobs-do-not-make-a-view-stop-the-farm` failed in its set-up on loaded cores, and `ctrl-c-on-a-long-queue-takes-time-in-proportion` failed at a load of about 200. Neither was traced.
