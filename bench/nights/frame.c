@@ -68,7 +68,8 @@ static int render(int record, int steps, const char* scene_path, const char* pic
   const char* resume = getenv("VP_RESUME");
   char work_path[4096], line[line_size + 8];
   snprintf(work_path, sizeof work_path, "%s/work", getenv("VP_CHECKPOINT"));
-  const int work = open(skips ? "/dev/null" : work_path, O_RDWR | O_CREAT | (resume != NULL && *resume == '1' ? 0 : O_TRUNC), 0644);
+  const int work = open(skips ? "/dev/null" : work_path,
+                        O_RDWR | O_CREAT | (resume != NULL && *resume == '1' ? 0 : O_TRUNC), 0644);
   require(work >= 0, work_path);
   const int picture = open(picture_path, O_WRONLY | O_CREAT | O_TRUNC, 0644);
   require(picture >= 0, picture_path);

@@ -175,8 +175,8 @@ struct JobRecord {
       0;  // The view in which it was opened, or in which `vp resume` last asked for a successor.
   std::optional<std::uint32_t> resumers_stamp;  // The Job::ticket_stamp of that successor.
   std::optional<int> recalled_code;             // After a restore: the exit code that the history has for it.
-  bool counts_losses = false;       // It has --retry or --need, or has run a need.
-  bool has_lost_work = false;       // By vproc/process/lost_work.h, whether or not that counts.
+  bool counts_losses = false;                   // It has --retry or --need, or has run a need.
+  bool has_lost_work = false;                   // By vproc/process/lost_work.h, whether or not that counts.
   // `output` by the links through which its user came to its directory. Empty if that is the same.
   Box<std::string> output_as_named;
 

@@ -27,7 +27,8 @@ std::optional<Gate::Bar> KilledWrites::bar_to(const Gate::Entrant& entrant) {
     const JobRecord* record = ledger_.find_as_first(earlier);
     return record != nullptr && record->ended && hold_back_successor(*record);
   };
-  if (std::ranges::any_of(entrant.record->overlapped, has_left_writes) || hold_back_successor(*entrant.record))
+  if (std::ranges::any_of(entrant.record->overlapped, has_left_writes) ||
+      hold_back_successor(*entrant.record))
     return Gate::Bar{"its last attempt's writes to reach their file server"};
   return std::nullopt;
 }

@@ -48,7 +48,7 @@ struct ShellOptions {
   likeness::Likeness* likeness = nullptr;  // Without it, all machines are taken to be alike.
   std::function<std::optional<OrErrno<std::string>>(Vproc&)> local_tmp;  // NeedFolders::provide
   std::function<std::optional<bool>(Vproc&, std::string_view, std::string_view)>
-      may_begin;                           // Prerequisites::poll
+      may_begin;                                                  // Prerequisites::poll
   std::function<bool(const Vproc&, std::string_view)> note_redo;  // MetRedos::note
   frames::Survivors* survivors = nullptr;  // Without it, no job may overlap its attempts.
   std::function<bool(const WorkingFolder&, const room::NeedFiles&)>

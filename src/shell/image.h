@@ -62,8 +62,8 @@ struct Wish {
   bool is_afresh = false;       // Its next run follows a requeue, so its inner needs are to remove theirs.
   bool has_noted_redo = false;
   std::uint32_t folders_made = 0;  // For this run of a frame of `need --each`.
-  bool has_sought_mark = false;  // Of a skip in an earlier attempt of its job.
-  bool has_sought_note = false;  // Of a kept frame, likewise.
+  bool has_sought_mark = false;    // Of a skip in an earlier attempt of its job.
+  bool has_sought_note = false;    // Of a kept frame, likewise.
 
   // The rest is for `--retry`.
   std::optional<frames::Attempts> attempts;
